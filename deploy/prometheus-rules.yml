@@ -51,6 +51,10 @@ groups:
         for: 15m
         annotations:
           summary: "Periods of {{ $labels.rule }} are not judged; `spoor status` says why"
+      - alert: SpoorFirstSeenRuleBehind
+        expr: max by (rule) (spoor_first_seen_behind_seconds) > 600
+        annotations:
+          summary: "The first sightings of {{ $labels.rule }} are {{ $value | humanizeDuration }} behind; `spoor status` says why"
       - alert: SpoorSourceSilent
         expr: time() - max by (source) (spoor_last_file_timestamp_seconds) > 3600
         annotations:

@@ -17,7 +17,7 @@ use spoor_model::{ObjectId, Seq, SourceId, TimeRange, Timestamp};
 use spoor_rules::BacktestSearch;
 use tokio::time::Instant;
 
-use crate::batch::{ERASED, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
+use crate::batch::{Counted, ERASED, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode, encode};
 use crate::{LineSearch, RuleBook, Searched, triage};
@@ -187,7 +187,7 @@ impl Dismissed {
     ) -> Result<()> {
         for at in sections_of(batch)?.into_iter().filter(|it| it.label.source == self.source) {
             let entries = unless_damaged(at.read(backend).await)?.into_iter().flat_map(|it| it.entries);
-            for Entry { file, time, raw, tallies, .. } in entries {
+            for Entry { file, time, raw, tallies, counted, .. } in entries {
                 if raw != ERASED
                     && self.names.contains(&file)
                     && (self.time.contains(time) || !self.states_its_times)
@@ -195,7 +195,7 @@ impl Dismissed {
                     let line = lines.entry(raw).or_default();
                     line.objects.insert(batch.meta.object);
                     line.times.insert(time);
-                    line.was_counted |= !tallies.is_empty();
+                    line.was_counted |= !tallies.is_empty() || matches!(counted, Counted::Sighted(_));
                     line.batches.insert(batch.position);
                 }
             }

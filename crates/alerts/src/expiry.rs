@@ -13,7 +13,7 @@ use crate::destination::Stored;
 use crate::error::{AlertsError, Result};
 use crate::retention::{REGISTER, guard, retention_days};
 use crate::stored::Backend;
-use crate::{DeliveryState, counting, triage};
+use crate::{DeliveryState, counting, sighted, triage};
 
 const INTERVAL: Duration = Duration::from_secs(600);
 /// The clock is also read so long before each round, so that no short jump of it expires anything.
@@ -129,12 +129,13 @@ async fn is_older(backend: &Backend, object: ObjectId, time: Timestamp) -> Resul
 struct Readers {
     destinations: Vec<Stored>,
     counting: counting::Cursors,
+    first_seen: sighted::Cursors,
 }
 
 impl Readers {
     fn of(snapshot: &Snapshot) -> Result<Self> {
         let (destinations, counting) = (Stored::all(snapshot)?, counting::Cursors::of(snapshot)?);
-        Ok(Self { destinations, counting })
+        Ok(Self { destinations, counting, first_seen: sighted::Cursors::of(snapshot)? })
     }
 
     fn release(&self, batch: &RecordedBatch) -> Result<bool> {
@@ -144,6 +145,8 @@ impl Readers {
     fn awaits(&self, section: &SectionRef) -> bool {
         let mut states =
             self.destinations.iter().filter_map(|it| it.cursor.state_of(section, &it.destination));
-        self.counting.may_need(section) || states.any(|state| state != DeliveryState::Delivered)
+        self.counting.may_need(section)
+            || self.first_seen.may_need(section)
+            || states.any(|state| state != DeliveryState::Delivered)
     }
 }

@@ -13,6 +13,7 @@ mod duties;
 mod erasure;
 mod error;
 mod expiry;
+mod first_seen;
 mod held;
 mod history;
 mod hunting;
@@ -26,6 +27,7 @@ mod retention;
 mod revising;
 mod schedules;
 mod scheduling;
+mod sighted;
 mod spans;
 mod stand_in;
 mod stopwatch;
@@ -62,6 +64,7 @@ pub use crate::destination::{
 };
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
+pub use crate::first_seen::{Found, GapKind, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};
 pub use crate::history::History;
 pub use crate::hunting::HuntLimits;
 use crate::hunting::Hunter;
@@ -70,6 +73,7 @@ pub use crate::listing::{AlertFilter, ListedAlert};
 pub use crate::noise::Noise;
 pub use crate::schedules::ScheduleStatus;
 pub use crate::scheduling::{PeriodSearch, PeriodSearcher, SearchedSources};
+pub use crate::sighted::FirstSeenStatus;
 use crate::stored::Backend;
 pub use crate::triage::{Reason, Status, TriageChange, TriageEvent};
 
@@ -219,6 +223,13 @@ impl Alerts {
         self.tasks.spawn(self.aborting.clone().run_until_cancelled_owned(run));
     }
 
+    /// And judges the matches of rules with `first_seen`.
+    pub fn start_first_seen(&self, searcher: std::sync::Arc<dyn HistorySearcher>) {
+        let run = first_seen::run(self.backend.clone(), self.rules.clone(), searcher);
+        let run = self.stopping.clone().run_until_cancelled_owned(run);
+        self.tasks.spawn(self.aborting.clone().run_until_cancelled_owned(run));
+    }
+
     /// One round of each list's hunt, for a test that chooses when that is.
     pub async fn hunt_once(&self, old_lines: &dyn spoor_lists::OldLines, limits: HuntLimits) -> Result<()> {
         Hunter { backend: &self.backend, rules: &self.rules, old_lines, limits }.hunt_each_list().await
@@ -314,6 +325,16 @@ impl Alerts {
             self.shared_time(),
             may_read,
         ))
+    }
+
+    /// Likewise, of the rules with `first_seen` that wait or are far behind.
+    pub async fn first_seen_delays(&self, may_read: impl Fn(&str) -> bool) -> Result<Vec<FirstSeenStatus>> {
+        let ledger = self.backend.catalog.ledger();
+        if ledger.snapshot().registers(sighted::PREFIX).next().is_none() {
+            return Ok(Vec::new());
+        }
+        let rules = self.rules.as_written(ledger.snapshot()).await?;
+        sighted::statuses(&rules, &ledger, self.backend.environment.now(), may_read).await
     }
 
     /// Why the saved rules cannot be read, if a node has found that.

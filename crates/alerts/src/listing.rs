@@ -112,7 +112,13 @@ pub struct ListedAlert {
     /// This stands for the period's rows beyond the limit.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub more_rows: bool,
-    /// The sources of the matches in `window` or `flood`, or those searched for `period`. Empty if they are not known.
+    /// Of a rule with `first_seen`: each field, with the value that is new.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_seen: Option<serde_json::Map<String, serde_json::Value>>,
+    /// Why those values may have been seen before all the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unconfirmed: Option<String>,
+    /// The sources of the matches in `window` or `flood`, or those searched for `period` or `first_seen`. Empty if they are not known.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub counted_sources: Vec<String>,
     /// The time of a match in `window` is a guess.
@@ -162,7 +168,13 @@ impl Section {
             move |(index, Entry { id, file, record, time, raw, counted, .. })| {
                 let group = groups.0.get(index).copied().flatten();
                 let (listing, of_period) = (counted.listing(), counted.period());
-                let time_guessed = matches!(counted, Counted::NothingAtAGuessedTime)
+                let first = counted.first_sighting();
+                let first_seen = first.map(|it| {
+                    it.values.iter().cloned().map(|(field, value)| (field, value.into())).collect()
+                });
+                let unconfirmed = first.and_then(|it| it.unconfirmed.clone());
+                let time_guessed = first.is_some_and(|it| it.time_guessed)
+                    || matches!(counted, Counted::NothingAtAGuessedTime)
                     || listing.is_some_and(|it| it.time_guessed)
                     || of_period.is_some_and(|it| it.time_guessed);
                 let row = listing
@@ -197,6 +209,8 @@ impl Section {
                     flood,
                     period,
                     more_rows,
+                    first_seen,
+                    unconfirmed,
                     counted_sources,
                     times_guessed,
                     unreadable,

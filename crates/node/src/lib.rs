@@ -18,6 +18,7 @@ mod older_lines;
 mod page;
 mod periods;
 mod restore;
+mod rule_history;
 mod rule_scope;
 mod rule_trial;
 mod saved_searches;
@@ -39,4 +40,5 @@ pub use restore::{
     restored_tokens_that_work, revoke_before_restore, revoke_groups_before_restore, token_names,
     tokens_to_restore,
 };
+pub use rule_history::HistorySearches;
 pub use rule_trial::{RuleTrial, check_testable, load_rules};

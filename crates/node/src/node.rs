@@ -28,6 +28,7 @@ use crate::identity::{self, Identity};
 use crate::jobs::Jobs;
 use crate::older_lines::line_search;
 use crate::periods::Periods;
+use crate::rule_history::HistorySearches;
 use crate::saved_searches::SavedSearches;
 use crate::server::{Server, descriptors};
 use crate::state::Node;
@@ -197,6 +198,7 @@ impl RunningNode {
             Searcher::start(catalog.clone(), transport.clone(), &services, &index_url, workers, search);
         alerts.start_hunting(searcher.clone(), Default::default());
         alerts.start_scheduling(Arc::new(Periods { searcher: searcher.clone(), indexer: indexer.clone() }));
+        alerts.start_first_seen(Arc::new(HistorySearches::for_duties(searcher.clone())));
         let merge_runtime = SideRuntime::new("merge", config.cores, MERGE_NICENESS, None)?;
         let storage_classes = Cloud::of_this_process().storage_classes(&index_url)?;
         let upkeep_config = spoor_upkeep::Config { storage_classes, ..config.upkeep };

@@ -195,7 +195,7 @@ pub(crate) fn within(mut memory: Reservation) -> MayHold {
     Box::new(move |bytes| memory.hold(bytes).is_ok())
 }
 
-pub(crate) fn describe(Finding { alert, window }: Finding) -> Value {
+pub(crate) fn describe(Finding { alert, window, combination }: Finding) -> Value {
     let mut found = json!({
         "time": alert.time,
         "rule": alert.rule.id,
@@ -206,6 +206,9 @@ pub(crate) fn describe(Finding { alert, window }: Finding) -> Value {
     if let Some(window) = window {
         found["group"] = window.group.into_iter().collect();
         found["value"] = window.value.into();
+    }
+    if let Some(combination) = combination {
+        found["first_seen"] = combination.shown().into_iter().collect();
     }
     found["raw"] = alert.raw.into();
     found

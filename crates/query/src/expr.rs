@@ -98,6 +98,18 @@ impl Expr {
         if flat.len() == 1 { flat.remove(0) } else { Self::Or(flat) }
     }
 
+    /// As if a `where` with this condition came after its steps.
+    pub fn and_where(self, condition: Self) -> Self {
+        let (mut steps, mut of_record) = (self.steps().to_vec(), self.before_steps().into_owned());
+        match condition.reads_any(&LineStep::fields(&steps)) {
+            true => steps.push(LineStep::Where(condition)),
+            false => of_record = Self::all([of_record, condition]),
+        }
+        Self::all(
+            [of_record].into_iter().chain((!steps.is_empty()).then(|| Self::anywhere(Test::Steps(steps)))),
+        )
+    }
+
     /// Those that must all hold.
     pub(crate) fn into_conditions(self) -> Vec<Self> {
         if let Self::And(terms) = self { terms } else { vec![self] }

@@ -31,7 +31,7 @@ impl Input {
 
     pub(crate) const BUILT_IN: [Self; 5] = [Self::Time, Self::Source, Self::File, Self::Record, Self::Raw];
 
-    pub(crate) fn is_built_in(name: &str) -> bool {
+    pub fn is_built_in(name: &str) -> bool {
         Self::BUILT_IN.iter().any(|input| input.name() == name)
     }
 

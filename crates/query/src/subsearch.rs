@@ -11,7 +11,7 @@ pub type Bindings = BTreeMap<String, Arc<[String]>>;
 
 impl Test {
     /// Equal to a value that a search gave. An address is so in any spelling, and nothing in it is a wildcard.
-    pub(crate) fn equal_to(value: &str) -> Self {
+    pub fn equal_to(value: &str) -> Self {
         if let Some(network) = Network::parse(value).filter(|_| !value.contains('/')) {
             return Self::Network { network, whole: true };
         }

@@ -12,7 +12,7 @@ use crate::engine::Scratch;
 use crate::routing::{Memo, Names, names_as_written};
 use crate::set::Tables;
 use crate::shared_engines::Engines;
-use crate::{AlertGroup, Rule, RuleSet, Tally};
+use crate::{AlertGroup, Combination, Rule, RuleSet, Tally};
 
 /// One thread's matcher for one source.
 pub struct Detector {
@@ -29,12 +29,14 @@ pub struct Detector {
 /// A rule that matched a record. Reported once for each rule and record.
 pub struct Match<'a> {
     pub rule: &'a Arc<RuleInfo>,
-    /// False for a rule that only feeds counting rules.
+    /// False for a rule that only feeds counting rules, and for one with `first_seen`.
     pub alerts: bool,
     pub is_time_guessed: bool,
     pub group: Option<AlertGroup>,
     /// Record these with the match, and give them to [`crate::Correlator::observe`] once it is committed.
     pub tallies: Vec<Tally>,
+    /// Of a rule with `first_seen`. The line alerts later, if this turns out to be new.
+    pub combination: Option<Combination>,
 }
 
 impl Detector {
@@ -51,7 +53,7 @@ impl Detector {
         }
     }
 
-    /// Once it knows a record's schema, it allocates nothing unless a match feeds a counting rule, or its rule has `dedup`.
+    /// Once it knows a record's schema, it allocates nothing unless a match feeds a counting rule, or its rule has `dedup` or `first_seen`.
     pub fn detect(&mut self, record: &Record<'_>, mut found: impl FnMut(Match<'_>)) {
         let Self { rules, source, tables, scratch, seen, memo, matched } = self;
         matched.clear();
@@ -122,8 +124,16 @@ impl RuleSet {
         let tallies: Vec<_> = output.feeds.iter().flat_map(|feed| feed.tallies(&read)).collect();
         let rule = &self.rules()[index];
         let group = if output.alerts { rule.group_of_record(&read) } else { None };
-        let matched =
-            Match { rule: rule.info(), alerts: output.alerts, is_time_guessed: false, group, tallies };
-        (matched.alerts || !matched.tallies.is_empty()).then_some(matched)
+        let combination = rule.first_seen().filter(|_| output.alerts).and_then(|it| it.combination(&read));
+        let alerts = output.alerts && rule.first_seen().is_none();
+        let is_of_use = alerts || !tallies.is_empty() || combination.is_some();
+        is_of_use.then(|| Match {
+            rule: rule.info(),
+            alerts,
+            is_time_guessed: false,
+            group,
+            tallies,
+            combination,
+        })
     }
 }

@@ -33,6 +33,17 @@ pub fn row_id(rule: &str, end: Timestamp, row: &str) -> AlertId {
     digest([b"row", rule.as_bytes(), &end.0.to_le_bytes(), row.as_bytes()])
 }
 
+/// For the first line with a combination. With its match, since a combination is new again once its lines are gone.
+pub fn first_sighting_id(combination: [u8; 16], first_match: AlertId) -> AlertId {
+    digest([&b"first"[..], &combination, &first_match.0])
+}
+
+/// `values` has the elements of each field.
+pub(crate) fn combination_key(fields: &[String], values: &[Vec<String>]) -> [u8; 16] {
+    digest([&b"combination"[..], &postcard::to_stdvec(&(fields, values)).expect("plain data always encodes")])
+        .0
+}
+
 /// Whoever writes a log line must not be able to choose its ID, since equal IDs are dropped as repeats.
 fn digest<'a>(parts: impl IntoIterator<Item = &'a [u8]>) -> AlertId {
     let mut hash = Sha256::new();

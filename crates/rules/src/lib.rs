@@ -7,6 +7,7 @@ mod correlator;
 mod counting;
 mod detector;
 mod engine;
+mod first_seen;
 mod id;
 mod life;
 mod link;
@@ -18,6 +19,7 @@ mod rule;
 mod samples;
 mod saving;
 mod schedule;
+mod searched_row;
 mod set;
 mod shared_engines;
 mod sigma;
@@ -32,7 +34,8 @@ pub use correlator::{
 };
 pub use counting::{SomeReadings, Tally};
 pub use detector::{Detector, Match};
-pub use id::{alert_id, in_generation, line_id, nth_id, row_id};
+pub use first_seen::{Burst, Bursts, Candidate, Combination, CombinationKey, FirstSeen};
+pub use id::{alert_id, first_sighting_id, in_generation, line_id, nth_id, row_id};
 pub use life::Lives;
 pub use notifying::{AlertGroup, Guidance};
 pub use recorded_tally::{RecordedTally, TallyReader};
@@ -40,8 +43,7 @@ pub use rule::{EXCEPTION_PREFIX, Refusal, Rule, RuleKind, load, load_over, load_
 pub use samples::Checked;
 pub use saving::SavePoint;
 pub use schedule::{EVERY_SOURCE, Schedule};
+pub use searched_row::{FoundLine, SearchedRow};
 pub use set::RuleSet;
 pub use size::{Allowance, MAX_TOTAL_BYTES};
-pub use trial::{
-    BacktestSearch, CountingBacktest, Finding, FoundLine, MayHold, SearchedRow, TooLarge, Trial,
-};
+pub use trial::{BacktestSearch, CountingBacktest, Finding, MayHold, TooLarge, Trial};

@@ -260,6 +260,9 @@ impl Linked {
         if inputs.iter().any(|&input| self.rules[input].schedule().is_some()) {
             return Err("`rules` names a scheduled rule, whose rows cannot be counted".into());
         }
+        if inputs.iter().any(|&input| self.rules[input].first_seen().is_some()) {
+            return Err("`rules` names a rule with `first_seen`, whose alerts cannot be counted".into());
+        }
         let mut aliases = HashMap::new();
         for name in counting.group_by.iter().chain(&counting.fields).collect::<BTreeSet<_>>() {
             for (reference, own) in counting.aliases.get(name).into_iter().flatten() {

@@ -27,10 +27,10 @@ impl RuleSet {
         Self::of(linked)
     }
 
-    /// Whether the rule, or any that it names, names a source that fails the test. A scheduled rule that names none
+    /// Whether the rule, or any that it names, names a source that fails the test. One that searches and names none
     /// searches all at once, and so names [`EVERY_SOURCE`].
     pub fn names_other_source(&self, rule: &Rule, may_read: &impl Fn(&str) -> bool) -> bool {
-        if rule.schedule().is_some() && rule.sources().is_empty() {
+        if rule.searches() && rule.sources().is_empty() {
             return !may_read(EVERY_SOURCE);
         }
         let names_none = rule.kind() == RuleKind::Filter && rule.body.targets.is_empty();

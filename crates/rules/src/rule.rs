@@ -8,6 +8,7 @@ use spoor_model::{Level, LogSource, RuleInfo, Timestamp};
 use spoor_query::{Computation, Expr, Leaf, ListUse, Lists, Readings, Relation, Row, Test};
 
 use crate::counting::{self, Counting};
+use crate::first_seen::FirstSeen;
 use crate::notifying::{AlertGroup, Dedup, Guidance};
 use crate::schedule::Schedule;
 use crate::size::{Allowance, MAX_TOTAL_BYTES, Size, check_bytes};
@@ -23,7 +24,7 @@ const LEAST_BYTES: usize = 2 << 10;
 const REFUSED_REGEX_BYTES: usize = 1 << 20;
 const MAX_ID_BYTES: usize = 200;
 /// A misspelt `sources`, `window` or `expires` would otherwise change a rule in silence.
-const NATIVE_KEYS: &str = "sources query window schedule delay dedup runbook tests";
+const NATIVE_KEYS: &str = "sources query window first_seen schedule delay dedup runbook tests";
 const FILTER_KEYS: &str = "filter expires tests";
 const COMMON_KEYS: &str = "id name title level enabled logsource description author tags references falsepositives \
     fields status date modified related license scope taxonomy";
@@ -51,6 +52,9 @@ pub fn load_over<'a>(
         // In a Sigma rule of an earlier release, the key may be its author's own.
         if saved.is_none_or(|it| it.text() != body.text) {
             Dedup::read(document, body.counting.as_ref(), body.schedule.as_ref())?;
+            if body.first_seen.is_none() && document.get("first_seen").is_some() {
+                return Err("`first_seen` goes with a `query` that has no `schedule`".to_owned());
+            }
             if body.schedule.is_none() && document.get("schedule").is_some() {
                 return Err("`schedule` goes with `query`".to_owned());
             }
@@ -137,6 +141,7 @@ pub(crate) struct Body {
     pub meaning: OnceLock<Option<u64>>,
     pub counting: Option<Counting>,
     schedule: Option<Schedule>,
+    first_seen: Option<FirstSeen>,
     /// The fields that its query adds, which it may count by.
     additions: Option<Computation>,
     /// Each by its name.
@@ -254,6 +259,10 @@ impl Rule {
         self.body.schedule.as_ref()
     }
 
+    pub fn first_seen(&self) -> Option<&FirstSeen> {
+        self.body.first_seen.as_ref()
+    }
+
     /// A filter has no effect on lines of this time or later.
     pub fn expires(&self) -> Option<Timestamp> {
         self.body.expires
@@ -273,11 +282,16 @@ impl Rule {
     pub fn replacing(self, old: Option<&Self>) -> Self {
         let is_same =
             |old: &Self| old.text() == self.text() || self.query().is_some_and(|it| Some(it) == old.query());
-        if self.schedule().is_none() && old.is_some_and(|old| old.is_inherited && is_same(old)) {
+        if !self.searches() && old.is_some_and(|old| old.is_inherited && is_same(old)) {
             self.inherited()
         } else {
             self
         }
+    }
+
+    /// Its verdicts come of searching all its sources at once.
+    pub fn searches(&self) -> bool {
+        self.schedule().is_some() || self.first_seen().is_some()
     }
 
     /// Such a rule reads fields as a search does, with no field map.
@@ -347,6 +361,7 @@ impl Rule {
         self.body.expr.iter().for_each(|expr| expr.for_each_leaf(&mut |it| has_only |= is_only(it)));
         let uses = [
             (self.schedule().is_some(), "a scheduled rule"),
+            (self.first_seen().is_some(), "`first_seen`"),
             (self.body.is_past_fifth_format, "a rule with `eval`, `parse`, a list or a percentile"),
             (self.body.dedup.is_some(), "`dedup`"),
             (self.filtered_lists().next().is_some(), "a filter of a list"),
@@ -501,6 +516,7 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
         meaning: OnceLock::new(),
         counting: None,
         schedule: None,
+        first_seen: None,
         additions: None,
         lists: Vec::new(),
         is_past_fifth_format: false,
@@ -547,7 +563,10 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
             if body.additions.is_some() && body.logsource != LogSource::default() {
                 return Err("a rule with `eval` or `parse` takes `sources` and the logs' own field names, not `logsource`".into());
             }
-            body.counting = counting::from_pipeline(&query.pipeline, document)?;
+            match document.get("first_seen") {
+                Some(_) => body.first_seen = Some(FirstSeen::read(document, &query)?),
+                None => body.counting = counting::from_pipeline(&query.pipeline, document)?,
+            }
             (body.kind, body.expr) = (RuleKind::Native, Some(query.filter));
         }
     }

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use spoor_model::{LogSource, Source};
 use spoor_query::{Expr, Lists};
 
-use crate::counting::Counting;
+use crate::counting::{Counting, stable_hash};
 use crate::link::{Linked, Output, link};
 use crate::routing::{Family, Names, Route, Router, Routing, is_recognisable};
 use crate::shared_engines::{Engines, SharedEngines};
@@ -145,6 +145,12 @@ impl RuleSet {
     pub(crate) fn expr(&self, index: usize, names: &Names) -> Expr {
         let parts = [index].into_iter().chain(self.linked.links[index].filters.iter().copied());
         Expr::all(parts.map(|at| self.own_expr(at, names)))
+    }
+
+    /// Changes with anything that decides which of a source's lines the rule matches.
+    pub fn meaning_with_filters(&self, rule: &Rule) -> u64 {
+        let filters = self.position(rule).into_iter().flat_map(|at| &self.linked.links[at].filters);
+        stable_hash(&(rule.text(), Vec::from_iter(filters.map(|&at| self.rules()[at].text()))))
     }
 
     /// What a line of this source must meet to alert for the watched list whose alerts have this rule. As in a rule, a

@@ -1,6 +1,6 @@
 //! Rules tried on logs with nothing recorded: `rule test` and `rule backtest`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::Read;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -12,9 +12,10 @@ use spoor_records::{FieldPath, FileSummary, Parser, ReadError, ReadOptions, read
 
 use crate::correlator::GRACE;
 use crate::routing::{Names, Routing};
+use crate::searched_row::{FoundLine, SearchedRow, query_for};
 use crate::{
-    Correlator, CountedAlert, Detector, Horizon, Line, LinePlace, Match, Observed, Rule, RuleKind, RuleSet,
-    Tally, Window, alert_id,
+    Burst, Bursts, Combination, Correlator, CountedAlert, Detector, Horizon, Line, LinePlace, Match,
+    Observed, Rule, RuleKind, RuleSet, Tally, Window, alert_id,
 };
 
 /// An alert that would have been raised.
@@ -23,23 +24,14 @@ pub struct Finding {
     pub alert: Alert,
     /// For a counting rule.
     pub window: Option<Window>,
+    /// For a rule with `first_seen`. No line that was read has it earlier.
+    pub combination: Option<Combination>,
 }
 
 impl From<CountedAlert> for Finding {
     fn from(CountedAlert { alert, window, .. }: CountedAlert) -> Self {
-        Self { alert, window: Some(window.shown()) }
+        Self { alert, window: Some(window.shown()), combination: None }
     }
-}
-
-/// A record and where it is.
-#[derive(Clone, Copy)]
-pub struct FoundLine<'a> {
-    pub file: &'a str,
-    /// A version that was overwritten may stay searchable beside the next, and is another file.
-    pub version: FileId,
-    pub record: u64,
-    pub time: Timestamp,
-    pub raw: &'a [u8],
 }
 
 fn alert(matched: &Match<'_>, source: SourceId, line: FoundLine<'_>) -> Alert {
@@ -76,6 +68,8 @@ const BYTES_PER_LINE: usize = 220;
 struct Count {
     correlator: Correlator,
     lines: Vec<Line>,
+    /// By the ID of each rule with `first_seen`.
+    bursts: BTreeMap<String, Bursts>,
     unsearched: Vec<TimeRange>,
     /// None for no limit.
     may_hold: Option<MayHold>,
@@ -89,8 +83,17 @@ impl Count {
         rules: &RuleSet,
         alert: &Alert,
         version: FileId,
-        tallies: Vec<Tally>,
+        Match { tallies, combination, .. }: Match<'_>,
     ) -> Result<(), TooLarge> {
+        if let Some(combination) = combination {
+            let id = &alert.rule.id;
+            let window = rules.get(id).and_then(|rule| rule.first_seen()?.window);
+            let bursts = self.bursts.entry(id.clone()).or_insert_with(|| Bursts::new(window));
+            self.bytes_of_lines -= bursts.bytes();
+            bursts.add(combination, alert.clone(), false, None);
+            self.bytes_of_lines += bursts.bytes();
+            return self.hold(self.correlator.grown_bytes());
+        }
         if tallies.is_empty() {
             return Ok(());
         }
@@ -116,7 +119,13 @@ impl Count {
     /// Closes every window.
     fn conclude(&mut self, rules: &RuleSet) -> Result<Vec<Finding>, TooLarge> {
         let horizon = Horizon { unsearched: self.unsearched.clone(), ..Horizon::at(Timestamp::MAX) };
-        let mut findings = Vec::new();
+        let first = |it: Burst| Finding {
+            alert: it.first,
+            window: None,
+            combination: Some(it.candidate.combination),
+        };
+        let bursts = std::mem::take(&mut self.bursts).into_values().flat_map(Bursts::finish);
+        let mut findings = Vec::from_iter(bursts.map(first));
         self.hold(self.correlator.grown_bytes())?;
         loop {
             let verdicts = self.correlator.advance(rules, &horizon);
@@ -187,10 +196,11 @@ impl Trial {
                         raw: raw.bytes,
                     };
                     let alert = alert(&matched, self.source.id, line);
+                    let alerts = matched.alerts;
                     // `finish` says so.
-                    let _ = self.count.observe(&self.rules, &alert, file.id, matched.tallies);
-                    if matched.alerts {
-                        found(Finding { alert, window: None });
+                    let _ = self.count.observe(&self.rules, &alert, file.id, matched);
+                    if alerts {
+                        found(Finding { alert, window: None, combination: None });
                     }
                 });
                 if self.count.is_too_large || (self.is_unwanted)() {
@@ -206,7 +216,7 @@ impl Trial {
         self.detector.recognised()
     }
 
-    /// What the counting rules find in all the files together, oldest first.
+    /// What the rules that count or have `first_seen` find in all the files together, oldest first.
     pub fn finish(mut self) -> Result<Vec<Finding>, TooLarge> {
         self.count.conclude(&self.rules)
     }
@@ -248,7 +258,7 @@ impl RuleSet {
     }
 }
 
-/// Applies a counting rule to the results of indexed searches.
+/// Applies a counting rule, or one with `first_seen`, to the results of indexed searches.
 pub struct CountingBacktest {
     rules: RuleSet,
     id: String,
@@ -288,43 +298,16 @@ impl BacktestSearch {
 
     /// To be run with `filter` in place of its own.
     pub fn query(&self) -> String {
-        let fields = self.fields.iter().map(|field| format!(", {}", spoor_query::quote(field.as_str())));
-        format!("*{} | fields @time, @file, @record, @raw{}", self.additions, String::from_iter(fields))
-    }
-}
-
-/// A row of [`BacktestSearch::query`].
-#[derive(serde::Deserialize)]
-pub struct SearchedRow {
-    #[serde(rename = "@time")]
-    pub time: Timestamp,
-    #[serde(rename = "@file")]
-    pub file: String,
-    #[serde(rename = "@file-id")]
-    pub version: FileId,
-    #[serde(rename = "@record")]
-    pub record: u64,
-    #[serde(rename = "@raw")]
-    pub raw: String,
-    #[serde(flatten)]
-    pub fields: serde_json::Map<String, Value>,
-}
-
-impl SearchedRow {
-    pub fn line(&self) -> FoundLine<'_> {
-        let &Self { version, record, time, ref file, ref raw, .. } = self;
-        FoundLine { file, version, record, time, raw: raw.as_bytes() }
-    }
-
-    pub fn value(&self, field: &FieldPath) -> Value {
-        self.fields.get(field.as_str()).cloned().unwrap_or_default()
+        query_for(&self.additions, self.fields.iter().map(FieldPath::as_str))
     }
 }
 
 impl CountingBacktest {
-    /// None unless `rule` is a counting rule of the set.
+    /// None unless `rule` is of the set, and counts or has `first_seen`.
     pub fn new(rules: &RuleSet, rule: &Rule, sources: &[Source]) -> Option<Self> {
-        let index = rules.position(rule).filter(|_| rule.kind() == RuleKind::Counting)?;
+        let index = rules
+            .position(rule)
+            .filter(|_| rule.kind() == RuleKind::Counting || rule.first_seen().is_some())?;
         let (rules, mut searches) = (rules.only_for(index), Vec::new());
         for base_rule in rules.base_rules(index) {
             let feeds = &rules.linked.links[base_rule].matches.feeds;
@@ -333,6 +316,7 @@ impl CountingBacktest {
             for source in sources {
                 for (names, filter) in rules.ways(base_rule, source) {
                     let wanted = feeds.iter().flat_map(|feed| feed.group_by.iter().chain(&feed.fields));
+                    let wanted = wanted.chain(rule.first_seen().into_iter().flat_map(|it| it.fields()));
                     let mut fields: Vec<_> = wanted.flat_map(|name| names.fields(name)).collect();
                     fields.sort();
                     fields.dedup();
@@ -355,6 +339,10 @@ impl CountingBacktest {
         self.count.may_hold = Some(may_hold);
     }
 
+    pub fn first_seen(&self) -> Option<&crate::FirstSeen> {
+        self.rules.get(&self.id)?.first_seen()
+    }
+
     /// Run each, and give every line of it to `feed`, in any order.
     pub fn searches(&self) -> &[BacktestSearch] {
         &self.searches
@@ -371,8 +359,9 @@ impl CountingBacktest {
         let read = |name: &str| search.names.read(name, &value);
         let Some(matched) = self.rules.match_of(search.base_rule, read) else { return Ok(()) };
         let alert = alert(&matched, search.source, line);
-        if *self.counted.entry(alert.id).or_insert(number) == number {
-            self.count.observe(&self.rules, &alert, line.version, matched.tallies)?;
+        // One with `first_seen` has one search of each source, and keeps too few of its lines to note them all.
+        if matched.combination.is_some() || *self.counted.entry(alert.id).or_insert(number) == number {
+            self.count.observe(&self.rules, &alert, line.version, matched)?;
         }
         Ok(())
     }

@@ -52,6 +52,14 @@ fn each_line_and_entry_of_a_watched_list_alerts_once_through_faults_and_a_restor
 }
 
 #[test]
+fn each_new_value_alerts_once_through_faults_and_a_restore() {
+    for options in [&["--count", "5", "--first-seen"][..], &["--count", "2", "--first-seen", "--restore"]] {
+        let (passed, report) = simulate(options);
+        assert!(passed && report.contains("first sightings="), "{report}");
+    }
+}
+
+#[test]
 fn answers_are_exact_again_after_chores_and_overwrites_under_false_answers_of_the_store() {
     let (passed, report) = simulate(&["--count", "60", "--chores"]);
     let chores = ["reindexes=", "dismissals=", "retentions=", "lost segments=", "counts from summaries="];

@@ -11,6 +11,7 @@ mod recorded;
 mod reframed;
 mod revision;
 mod salvage;
+mod sighting;
 mod topics;
 mod trace;
 mod writer;
@@ -34,6 +35,7 @@ pub(crate) use self::period::{JudgedPeriod, OfPeriod, overlaps};
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
 pub(crate) use self::salvage::leave_traces;
+pub(crate) use self::sighting::{FirstSighting, Sighting};
 use self::topics::Topics;
 pub use self::trace::MatchedText;
 pub(crate) use self::trace::unless_damaged;
@@ -126,17 +128,21 @@ pub(crate) enum Counted {
     Listed(Box<Listing>),
     /// Since format 6. A scheduled rule's search gave the row or line.
     Scheduled(Box<OfPeriod>),
+    /// Since format 6. A match of a rule with `first_seen`, and such a rule's alert.
+    Sighted(Box<Sighting>),
+    FirstSeen(Box<FirstSighting>),
 }
 
 impl Counted {
-    /// Those of a window's or a flood's matches, if they are known, or those of a period's search.
+    /// Those of a window's or a flood's matches, if they are known, or those that a rule searched.
     pub fn sources(&self) -> &[String] {
         match self {
-            Self::Nothing | Self::NothingAtAGuessedTime | Self::InUnknownSources(_) => &[],
+            Self::Nothing | Self::NothingAtAGuessedTime | Self::InUnknownSources(_) | Self::Sighted(_) => &[],
             Self::In(sources, _) | Self::AtGuessedTimes(sources, _) => sources,
             Self::Found(found) => &found.sources,
             Self::Listed(listing) => listing.flood.as_ref().map_or(&[], |(_, sources)| sources),
             Self::Scheduled(period) => &period.sources,
+            Self::FirstSeen(first) => &first.sources,
         }
     }
 
@@ -148,8 +154,18 @@ impl Counted {
         if let Self::Scheduled(period) = self { Some(period) } else { None }
     }
 
+    pub fn first_sighting(&self) -> Option<&FirstSighting> {
+        if let Self::FirstSeen(first) = self { Some(first) } else { None }
+    }
+
     pub fn listed_bytes(&self) -> usize {
-        self.listing().map_or(0, Listing::bytes) + self.period().map_or(0, OfPeriod::bytes)
+        match self {
+            Self::Listed(listing) => listing.bytes(),
+            Self::Scheduled(period) => period.bytes(),
+            Self::Sighted(sighting) => sighting.combination.bytes(),
+            Self::FirstSeen(first) => first.bytes(),
+            _ => 0,
+        }
     }
 
     /// The rule's ID, or what stands for it.
@@ -159,7 +175,12 @@ impl Counted {
 
     pub fn into_window(self) -> Option<RecordedWindow> {
         let (sources, window, times_guessed) = match self {
-            Self::Nothing | Self::NothingAtAGuessedTime | Self::Listed(_) | Self::Scheduled(_) => {
+            Self::Nothing
+            | Self::NothingAtAGuessedTime
+            | Self::Listed(_)
+            | Self::Scheduled(_)
+            | Self::Sighted(_)
+            | Self::FirstSeen(_) => {
                 return None;
             }
             Self::InUnknownSources(window) => (Vec::new(), window, false),

@@ -21,6 +21,10 @@ impl Entry {
         let window: Option<&mut Window> = match &mut self.counted {
             Counted::Nothing | Counted::NothingAtAGuessedTime | Counted::Listed(_) => None,
             Counted::Scheduled(period) => return period.fields.clear(),
+            Counted::Sighted(_) => return self.counted = Counted::Nothing,
+            Counted::FirstSeen(first) => {
+                return first.values.iter_mut().for_each(|(_, it)| *it = ERASED.to_owned());
+            }
             Counted::InUnknownSources(it) | Counted::In(_, it) | Counted::AtGuessedTimes(_, it) => Some(it),
             Counted::Found(found) => Some(&mut found.window),
         };

@@ -28,8 +28,9 @@ fn hash(tag: &str) -> [u8; 8] {
 
 impl Topics {
     pub(super) fn of(Section { rule, source, entries, .. }: &Section) -> Self {
-        // A line that a scheduled rule found goes where the other lines of its source do.
+        // A line that a rule's search found, or found to be new, goes where the other lines of its source do.
         let first = entries.first().filter(|it| it.counted.period().is_none() || it.file.is_empty());
+        let first = first.filter(|it| it.counted.first_sighting().is_none());
         let counted = first.map(|it| it.counted.sources()).unwrap_or_default();
         let own = Some(source).filter(|it| *it != EVERY_SOURCE);
         let tags = BTreeSet::from_iter(rule.tags.iter().map(|tag| hash(tag)));

@@ -15,7 +15,9 @@ use spoor_rules::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Counted, Entry, Label, Listing, RuleKey, SEVERAL_SOURCES, Section, SummaryEntry};
+use super::{
+    Counted, Entry, FirstSighting, Label, Listing, RuleKey, SEVERAL_SOURCES, Section, Sighting, SummaryEntry,
+};
 use crate::error::Result;
 use crate::stored::{decode, encode, pack, unpack};
 
@@ -110,8 +112,14 @@ fn next_place(counts: &mut HashMap<(Label, u32), usize>, key: (Label, u32)) -> E
 }
 
 impl BatchWriter {
-    pub fn push(&mut self, matched: Match<'_>, line: MatchedLine<'_>) {
-        let counted = if matched.is_time_guessed { Counted::NothingAtAGuessedTime } else { Counted::Nothing };
+    pub fn push(&mut self, mut matched: Match<'_>, line: MatchedLine<'_>) {
+        let counted = match (matched.combination.take(), matched.is_time_guessed) {
+            (Some(combination), time_guessed) => {
+                Counted::Sighted(Sighting { combination, time_guessed }.into())
+            }
+            (None, true) => Counted::NothingAtAGuessedTime,
+            (None, false) => Counted::Nothing,
+        };
         self.push_with(counted, matched, line);
     }
 
@@ -129,6 +137,9 @@ impl BatchWriter {
             origin.map_or((&file.key, generation), |(key, generation)| (key, *generation));
         let id_of_place = || in_generation(alert_id(&subject, source.id, key, record, raw), generation);
         let id = log.map_or_else(id_of_place, |log| line_id(&subject, log, time, raw));
+        // Sightings are not numbered, and an equal line may be first again in a later text of its file.
+        let is_unnumbered = log.is_some() && matches!(counted, Counted::Sighted(_));
+        let id = if is_unnumbered { in_generation(id, generation) } else { id };
         self.files.insert(file.id);
         let label = Label {
             rule: RuleKey::of(&rule.id),
@@ -183,6 +194,20 @@ impl BatchWriter {
             group,
             Entry { id, file, record, time, raw, tallies: Vec::new(), counted },
         );
+    }
+
+    pub(crate) fn push_first(
+        &mut self,
+        (line, source_name): (spoor_model::Alert, &str),
+        group: Option<AlertGroup>,
+        sighting: FirstSighting,
+    ) {
+        let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = line;
+        let (key, level) = (RuleKey::of(&rule.id), rule.level);
+        let label = Label { rule: key, level, source, historical, alerts: true, has_tallies: false };
+        let counted = Counted::FirstSeen(sighting.into());
+        let entry = Entry { id, file, record, time, raw, tallies: Vec::new(), counted };
+        self.add(label, &rule, source_name, group, entry);
     }
 
     pub(super) fn add(

@@ -14,7 +14,7 @@ use super::save::Save;
 use crate::error::{AlertsError, Result};
 use crate::stored::{Trailing, pack, unpack};
 
-const SCHEDULE_WAS_IGNORED: &str = "the release that saved it ignored `schedule`; save it without that, or with any change to have it scheduled";
+const KEY_WAS_IGNORED: &str = "the release that saved it ignored `schedule` and `first_seen`; save it without that key, or with any change to have it count";
 
 /// A removed rule keeps its entry, without text, so that its version numbers are never used again.
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,9 +90,9 @@ impl Edition {
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
             let text = page.text.as_ref()?;
             let rule = known.cloned().unwrap_or_else(|| Rule::restore(text, page.version));
-            let rule = rule.and_then(|rule| match rule.schedule() {
-                Some(_) if BTreeSet::contains(&before_calls, id) => {
-                    Err(Refusal { rule: Some(id.clone()), reason: SCHEDULE_WAS_IGNORED.to_owned() })
+            let rule = rule.and_then(|rule| match rule.searches() {
+                true if BTreeSet::contains(&before_calls, id) => {
+                    Err(Refusal { rule: Some(id.clone()), reason: KEY_WAS_IGNORED.to_owned() })
                 }
                 _ => Ok(rule),
             });

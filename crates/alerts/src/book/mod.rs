@@ -355,6 +355,7 @@ impl RuleBook {
                 &backend.catalog.latest(),
                 backend.shared_time(),
             ));
+            others.extend(crate::sighted::registers_for(&edition.set, &backend.catalog.latest()));
             if let Some((version, blob)) = copies::write(backend, bytes, expected, others).await? {
                 let mut newest = self.0.newest.lock().await;
                 if Some(version) > newest.version {

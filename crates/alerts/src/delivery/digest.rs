@@ -33,6 +33,13 @@ pub(super) struct Digest<'a> {
     pub context: &'a Context<'a>,
 }
 
+fn sighting_of(alert: &ListedAlert) -> Option<String> {
+    let values = alert.first_seen.as_ref()?.iter();
+    let values = values.map(|(field, value)| format!(" {field}={}", value.as_str().unwrap_or_default()));
+    let doubt = alert.unconfirmed.as_ref().map(|why| format!(", unconfirmed: {}", inert(why, 200)));
+    Some(format!("first seen{}{}", inert(&String::from_iter(values), 300), doubt.unwrap_or_default()))
+}
+
 fn indicator_of(alert: &ListedAlert) -> Option<String> {
     let flood = alert.flood.map_or(String::new(), |flood| format!(", in {} old lines", flood.count));
     Some(format!("{}{flood}", inert(alert.indicator.as_ref()?, 500)))
@@ -122,7 +129,9 @@ impl Digest<'_> {
                     window.group.iter().map(|(field, value)| format!(" {field}={value}")).collect();
                 inert(&format!(" (value {}{group})", window.value), 500)
             });
-            let listed = indicator_of(alert).map_or(String::new(), |text| format!(" ({text})"));
+            let listed = indicator_of(alert)
+                .or_else(|| sighting_of(alert))
+                .map_or(String::new(), |text| format!(" ({text})"));
             let repeats = self.repeats_of(alert).map_or(String::new(), |text| format!("{text}\n"));
             section(format!("{} {place}{finding}{listed}\n{repeats}{}", alert.time, self.line(alert)))
         };
@@ -178,6 +187,9 @@ impl Digest<'_> {
             });
             if let Some(indicator) = indicator_of(alert) {
                 sample["indicator"] = indicator.into();
+            }
+            if let Some(sighting) = sighting_of(alert) {
+                sample["first_seen"] = sighting.into();
             }
             sample
         };

@@ -263,6 +263,9 @@ fn fault_of(outcome: Outcome, kind: DestinationKind) -> Option<(Fault, String)> 
 fn without_log_text(alert: &ListedAlert) -> ListedAlert {
     let mut bare =
         ListedAlert { raw: String::new(), file: String::new(), indicator: None, row: None, ..alert.clone() };
+    bare.first_seen.iter_mut().for_each(serde_json::Map::clear);
+    // It may name a file.
+    bare.unconfirmed.iter_mut().for_each(String::clear);
     bare.window.iter_mut().for_each(|window| window.group.clear());
     bare
 }

@@ -228,7 +228,8 @@ pub(super) fn push(
     let origin = file.facts.stream.as_ref().and_then(|it| it.origin.as_ref());
     let log = log_of(&state.source, origin.map_or(file.name(), |(key, _)| key));
     let (group, tallies) = (listing.group(list, None), Vec::new());
-    let matched = Match { rule, alerts: true, is_time_guessed: line.time_guessed, group, tallies };
+    let matched =
+        Match { rule, alerts: true, is_time_guessed: line.time_guessed, group, tallies, combination: None };
     let line = MatchedLine {
         source: &state.source,
         file: &FileRef { key: file.name().to_owned(), ..file.file.clone() },

@@ -3,6 +3,6 @@
 mod progress;
 mod status;
 
-pub(crate) use self::progress::{PREFIX, RuleProgress, register_of, registers_for};
+pub(crate) use self::progress::{PREFIX, RuleProgress, exactly, register_of, registers_for};
 pub use self::status::ScheduleStatus;
-pub(crate) use self::status::statuses;
+pub(crate) use self::status::{rules_within_rights, statuses};

@@ -32,11 +32,20 @@ pub(crate) struct RuleProgress {
 /// What a commit of these rules must include. A rule's first period is the one that `now` is in.
 pub(crate) fn registers_for(rules: &RuleSet, snapshot: &Snapshot, now: Timestamp) -> Vec<RegisterUpdate> {
     let running = rules.rules().iter().filter(|rule| rule.is_enabled() && rule.schedule().is_some());
-    let mut names = BTreeSet::from_iter(running.map(|rule| register_of(&rule.info().id)));
-    let stopped = snapshot.registers(PREFIX).filter(|(name, _)| !names.remove(*name));
+    let names = BTreeSet::from_iter(running.map(|rule| register_of(&rule.info().id)));
+    exactly(PREFIX, names, snapshot, &encode(&RuleProgress { tried_through: now, ..RuleProgress::default() }))
+}
+
+/// Leaves just these registers under the prefix. Those that are new have this value.
+pub(crate) fn exactly(
+    prefix: &str,
+    mut names: BTreeSet<String>,
+    snapshot: &Snapshot,
+    value: &[u8],
+) -> Vec<RegisterUpdate> {
+    let stopped = snapshot.registers(prefix).filter(|(name, _)| !names.remove(*name));
     let mut updates = Vec::from_iter(stopped.map(|(name, it)| RegisterUpdate::delete(name, it.version)));
-    let progress = RuleProgress { tried_through: now, ..RuleProgress::default() };
-    updates.extend(names.into_iter().map(|name| RegisterUpdate::set(name, None, encode(&progress))));
+    updates.extend(names.into_iter().map(|name| RegisterUpdate::set(name, None, value.to_vec())));
     updates
 }
 

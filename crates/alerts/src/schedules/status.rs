@@ -1,7 +1,7 @@
 //! How far a scheduled rule has come, as last stored.
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::Snapshot;
+use spoor_catalog::{Register, Snapshot};
 use spoor_model::Timestamp;
 use spoor_rules::{Rule, RuleSet};
 
@@ -31,12 +31,24 @@ pub(crate) fn statuses(
     now: Timestamp,
     may_read: impl Fn(&str) -> bool,
 ) -> Vec<ScheduleStatus> {
+    let open = rules_within_rights(PREFIX, rules, snapshot, may_read);
+    open.into_iter().filter_map(|(rule, _)| ScheduleStatus::of(rule, snapshot, now)).collect()
+}
+
+/// Those that have a register under the prefix, each with that.
+pub(crate) fn rules_within_rights<'a>(
+    prefix: &'a str,
+    rules: &'a RuleSet,
+    snapshot: &'a Snapshot,
+    may_read: impl Fn(&str) -> bool,
+) -> Vec<(&'a Rule, &'a Register)> {
     let unreadable = Vec::from_iter(snapshot.sources().map(|it| &it.source).filter(|it| !may_read(&it.name)));
     let is_open = |rule: &&Rule| {
         !rules.names_other_source(rule, &may_read) && !unreadable.iter().any(|it| rule.reads_source(it))
     };
-    let scheduled = snapshot.registers(PREFIX).filter_map(|(name, _)| rules.get(&name[PREFIX.len()..]));
-    scheduled.filter(is_open).filter_map(|rule| ScheduleStatus::of(rule, snapshot, now)).collect()
+    let open =
+        |(name, register): (&str, _)| Some((rules.get(&name[prefix.len()..]).filter(is_open)?, register));
+    snapshot.registers(prefix).filter_map(open).collect()
 }
 
 impl ScheduleStatus {

@@ -47,7 +47,14 @@ fn batch_of(backend: &Backend, rules: [String; 3]) -> Batch {
         rules.map(|id| Rule::restore(&format!("id: {id}\ntags: [a{id}, b, c]\nquery: x"), 1).unwrap());
     for record in 0..ALERTS_PER_BATCH {
         let rule = rules[if record == 0 { 0 } else { 1 + record as usize % 2 }].info();
-        let matched = Match { rule, alerts: true, is_time_guessed: false, group: None, tallies: Vec::new() };
+        let matched = Match {
+            rule,
+            alerts: true,
+            is_time_guessed: false,
+            group: None,
+            tallies: Vec::new(),
+            combination: None,
+        };
         writer.push(
             matched,
             MatchedLine {

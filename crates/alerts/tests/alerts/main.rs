@@ -6,6 +6,7 @@ mod damage;
 mod delivery;
 mod erasure;
 mod expiry;
+mod first_seen;
 mod fixture;
 mod half_broken;
 mod http;

@@ -200,7 +200,7 @@ fn show(status: &Value) -> std::io::Result<()> {
     if let Some(count @ 1..) = status["rules_broken"].as_u64() {
         say(&format!("Saved rules that cannot run: {count}; `spoor rule list` says why."))?;
     }
-    for item in each("scheduled_rules").chain(each("lists")) {
+    for item in each("scheduled_rules").chain(each("first_seen_rules")).chain(each("lists")) {
         item["warning"].as_str().map(say).transpose()?;
     }
     if let Some(loss) = status["counting"]["last_loss"]["message"].as_str() {

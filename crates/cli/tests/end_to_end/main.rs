@@ -11,6 +11,7 @@ mod commands;
 mod computed;
 mod detection;
 mod erasure;
+mod first_seen;
 mod gone;
 mod guides;
 mod hints;

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use spoor_alerts::{BatchWriter, rule_hash};
 use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_records::{Block, FormsSeen, Parser, RawRecord};
-use spoor_rules::{Detector, Match, RuleSet, Tally};
+use spoor_rules::{Combination, Detector, Match, RuleSet, Tally};
 use spoor_segment::Builder;
 
 use super::admit::Item;
@@ -147,10 +147,11 @@ impl Pass {
                 findings.matched.insert(rule_hash(rule));
                 let note = |claim| findings.claim(claim, raw, &record, file);
                 let Some(mut matched) = past.sift(matched, &line, note) else { return };
-                for (_, counted) in earlier.iter().filter(|(earlier, _)| earlier == rule) {
+                for (_, counted, sighted) in earlier.iter().filter(|(earlier, ..)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.
                     matched.tallies.retain(|tally| !counted.contains(tally));
+                    matched.combination.take_if(|it| Some(&*it) == sighted.as_ref());
                 }
                 alerts.push(matched, item.matched_line(&line, time, past.is_historical(rule, &line, end)));
             });
@@ -206,9 +207,10 @@ fn matches_of(
     block: &Block<'_>,
     parser: &mut Parser,
     detector: &mut Detector,
-) -> Vec<(String, Vec<Tally>)> {
+) -> Vec<(String, Vec<Tally>, Option<Combination>)> {
     let mut matches = Vec::new();
-    let mut note = |matched: Match<'_>| matches.push((matched.rule.id.clone(), matched.tallies));
+    let mut note =
+        |matched: Match<'_>| matches.push((matched.rule.id.clone(), matched.tallies, matched.combination));
     for raw in block.records_in(beginning) {
         detector.detect(&parser.parse(block, raw), &mut note);
     }

@@ -216,7 +216,7 @@ impl Past {
             || (line.is_old && self.recorded.as_reframed(rule, &text).is_some_and(holds))
         {
             // It is recorded, since later versions know a match only by its new text.
-            Some(Match { alerts: false, tallies: Vec::new(), ..matched })
+            Some(Match { alerts: false, tallies: Vec::new(), combination: None, ..matched })
         } else {
             Some(matched)
         }

@@ -135,6 +135,7 @@ impl IndexedBlock<'_> {
             !is_new || past.is_historical(&rule.id, &line, end) || (is_later && past.may_be_expired(&line));
         // One that does not alert is recorded all the same, since later versions know a match only by its new text.
         let matched = Match {
+            combination: None,
             rule,
             alerts: is_unrecorded && !has_begun,
             is_time_guessed: record.time_is_guessed(),

@@ -337,6 +337,10 @@ function alertRow(alert, signal) {
       ["version", !alert.indicator && String(alert.rule_version)],
       ["indicator", alert.indicator],
       ["listed as", alert.indicator && alert.row && alert.row !== alert.indicator && text(alert.row)],
+      ...Object.entries(alert.first_seen ?? {}).map(
+        ([name, value]) => /** @type {[string, string]} */ ([`first seen ${name}`, text(value)]),
+      ),
+      ["unconfirmed", alert.unconfirmed],
       ["period", alert.period && `${time(alert.period.from)} to ${time(alert.period.to)}`],
       ["searched", alert.period && alert.counted_sources.join(", ").replace("*", "every source")],
       ...Object.entries((alert.period && alert.row) || {}).map(

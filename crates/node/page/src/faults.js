@@ -145,6 +145,10 @@ export function faults(status, goneFiles) {
         ? "Mend the cause or the rule, and they are judged. To give them up, disable the rule and enable it again."
         : "No period is skipped. Check the lag of its sources, or give it a longer `schedule`.",
     ]),
+    ...(status.first_seen_rules ?? []).map((/** @type {any} */ { warning }) => [
+      warning,
+      "No match is skipped. Give the rule `sources`, so that it waits for no unrelated one.",
+    ]),
     ...(status.lists ?? []).map(
       (/** @type {any} */ { warning }) => warning && [warning, "Check the job that runs `spoor list add`."],
     ),

@@ -19,7 +19,7 @@ use spoor_search::{Cost, Event, GapReason, Reservation, SearchError, SearchReque
 use super::body::{Params, Queued};
 use super::scheduled::OVER_SCAN_LIMIT;
 use super::search::Paging;
-use super::{Reply, Shared, scheduled};
+use super::{Reply, Shared, first_seen, scheduled};
 use crate::access::Caller;
 use crate::error::ApiError;
 use crate::finish::{Asked, Finisher};
@@ -103,7 +103,9 @@ pub(super) async fn backtest(
     let is_plain = matches!(searches, Searches::Plain(_));
     let events = match searches {
         Searches::Counting(_) if test.pipeline.is_some() || test.cursor.is_some() => {
-            return Err(ApiError::invalid("a counting rule's backtest takes no pipeline or cursor"));
+            return Err(ApiError::invalid(
+                "the backtest of a counting rule, or one with `first_seen`, takes no pipeline or cursor",
+            ));
         }
         Searches::Periods(_) if test.pipeline.is_some() || test.cursor.is_some() => {
             return Err(ApiError::invalid("a scheduled rule's backtest takes no pipeline or cursor"));
@@ -202,7 +204,8 @@ impl Plan {
         // A counting rule's backtest keeps the whole set, of which only the saved rules are in memory anyway.
         let is_kept_draft = |rule: &&Rule| {
             let is_saved = |it: &Rule| std::ptr::eq(it.text(), rule.text());
-            chosen[0].kind() == RuleKind::Counting && !saved.get(&rule.info().id).is_some_and(is_saved)
+            (chosen[0].kind() == RuleKind::Counting || chosen[0].first_seen().is_some())
+                && !saved.get(&rule.info().id).is_some_and(is_saved)
         };
         let mut bytes = rules.rules().iter().filter(is_kept_draft).map(Rule::bytes).sum();
         for (source, rule) in sources.iter().flat_map(|source| chosen.iter().map(move |rule| (source, rule)))
@@ -252,9 +255,13 @@ fn choose(
         (None, outermost) if outermost.is_empty() => drafts.iter().collect(),
         (None, outermost) => outermost,
     };
-    let alone = chosen.iter().find(|rule| matches!(rule.kind(), RuleKind::Counting | RuleKind::Scheduled));
+    let alone = chosen.iter().find(|rule| rule.kind() == RuleKind::Counting || rule.searches());
     if let Some(rule) = alone.filter(|_| chosen.len() > 1) {
-        let kind = if rule.kind() == RuleKind::Counting { "counting" } else { "scheduled" };
+        let kind = match rule.kind() {
+            RuleKind::Counting => "counting",
+            RuleKind::Scheduled => "scheduled",
+            _ => "`first_seen`",
+        };
         let ids: Vec<_> = chosen.iter().map(|rule| rule.info().id.as_str()).collect();
         bail!("{kind} rules are backtested one at a time; give the `id` of one of {}", ids.join(", "));
     }
@@ -295,7 +302,7 @@ async fn count(
     request.from.inspect(|&to| counting.not_searched(TimeRange { from: Timestamp::MIN, to }));
     request.to.inspect(|&from| counting.not_searched(TimeRange { from, to: Timestamp::MAX }));
     counting.searched_at(node.alerts.shared_time());
-    let mut summary = match feed(&node, &mut counting, request, &mut out).await {
+    let mut summary = match feed(&node, &mut counting, request.clone(), &mut out).await {
         Ok(summary) => summary,
         Err(error) => return drop(out.send(Event::Error { error }).await),
     };
@@ -306,6 +313,10 @@ async fn count(
         Ok((Ok(findings), counting)) => (findings, counting),
         Ok((Err(error), _)) => return drop(out.send(Event::Error { error: error.to_string() }).await),
         Err(error) => return drop(out.send(Event::Error { error: error.to_string() }).await),
+    };
+    let findings = match first_seen::without_known(&node, &counting, findings, request, &mut summary).await {
+        Ok(findings) => findings,
+        Err(error) => return drop(out.send(Event::Error { error }).await),
     };
     for finding in findings.into_iter().rev() {
         let source =

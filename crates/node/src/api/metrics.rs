@@ -77,6 +77,12 @@ fn cluster(page: &mut Page, status: &Status) {
     };
     by_rule("scheduled_behind_seconds", "How long a rule's next period is overdue", |it| it.behind_seconds);
     by_rule("scheduled_not_judged", "Periods whose search failed or was partial", |it| it.not_judged);
+    page.family(
+        "first_seen_behind_seconds",
+        "How long a rule's matches have waited to be judged, if they are held up",
+        "rule",
+        status.first_seen_rules.iter().map(|it| (it.rule.as_str(), it.behind_seconds as f64)),
+    );
     let destinations = || status.alerting.iter().flat_map(|alerting| &alerting.destinations);
     page.family(
         "delivery_backlog",

@@ -10,6 +10,7 @@ mod destinations;
 mod drafts;
 mod exceptions;
 mod files;
+mod first_seen;
 mod groups;
 mod jobs;
 mod list_end;

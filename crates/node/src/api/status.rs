@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use spoor_alerts::{AlertsStatus, ScheduleStatus};
+use spoor_alerts::{AlertsStatus, FirstSeenStatus, ScheduleStatus};
 use spoor_backup::LastBackup;
 use spoor_catalog::{Declined, SourceTotals};
 use spoor_indexer::SourceStatus;
@@ -74,6 +74,8 @@ pub(super) struct Status {
     rules_broken: Option<usize>,
     /// Those that are far behind, or have periods that are not judged.
     pub scheduled_rules: Vec<ScheduleStatus>,
+    /// Those that wait, or are far behind.
+    pub first_seen_rules: Vec<FirstSeenStatus>,
     pub lists: Vec<Listed>,
     /// When the last whole backup was taken.
     pub backed_up_at: Option<Timestamp>,
@@ -173,8 +175,9 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
     // A task of its own, so that a long first load of the rules is not begun anew by each call.
     let (book, latest) = (node.alerts.rules().clone(), node.catalog.latest(caller));
     let broken = tokio::spawn(async move { book.broken(&latest).await.ok() });
-    let (broken, schedules, confirmed, alerting, silent, releases) = tokio::join!(
+    let (broken, first_seen, schedules, confirmed, alerting, silent, releases) = tokio::join!(
         async { timeout(PATIENCE, broken).await.ok()?.ok()? },
+        timeout(PATIENCE, node.alerts.first_seen_delays(|source| caller.may_read(source))),
         async { timeout(PATIENCE, node.alerts.schedules(|source| caller.may_read(source))).await.ok()?.ok() },
         async { timeout(PATIENCE, node.catalog.confirmed(caller)).await.ok()?.ok() },
         timeout(PATIENCE, node.alerts.status()),
@@ -289,6 +292,7 @@ pub(super) async fn gather(node: &Node, caller: &Caller) -> Status {
         rules_broken: broken.map(|ids| ids.len()).filter(|_| caller.sources.is_none()),
         alerting: alerting.ok().filter(|_| caller.sources.is_none()),
         scheduled_rules: schedules.into_iter().flatten().filter(|it| it.warning.is_some()).collect(),
+        first_seen_rules: first_seen.into_iter().flatten().flatten().collect(),
         lists: lists::describe_all(node, &snapshot, caller).unwrap_or_default(),
         backed_up_at: LastBackup::of(&snapshot).map(|backup| backup.taken_at),
         restoring: node.restoring.is_under_way(),

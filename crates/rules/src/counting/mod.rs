@@ -22,7 +22,7 @@ pub(crate) use self::reading::{READING, Reading};
 pub(crate) use self::spelling::{ANY_SPELLING, plain_spelling};
 use self::tally::LONGEST_VALUE;
 pub use self::tally::Tally;
-pub(crate) use self::tally::{EMPTY_VALUE, Feed, value_in_key};
+pub(crate) use self::tally::{EMPTY_VALUE, Feed, shorten, value_in_key};
 
 pub(crate) const MAX_INPUTS: usize = 1000;
 

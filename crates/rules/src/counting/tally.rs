@@ -103,7 +103,7 @@ impl Feed {
 }
 
 /// Keeps a huge value from filling the state, while unequal values stay unequal.
-fn shorten(text: String) -> String {
+pub fn shorten(text: String) -> String {
     if text.len() <= LONGEST_VALUE {
         return text;
     }

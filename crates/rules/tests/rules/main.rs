@@ -3,6 +3,7 @@
 mod cloud;
 mod counting;
 mod expiry;
+mod first_seen;
 mod limits;
 mod loading;
 mod mapped;

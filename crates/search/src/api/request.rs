@@ -41,6 +41,9 @@ pub struct SearchRequest {
     /// `query` is then empty, or holds a pipeline such as `* | count`.
     #[serde(skip)]
     pub filters: Option<BTreeMap<SourceId, Expr>>,
+    /// Each is as if the query had one more `where`. No text could spell every value that a log may hold.
+    #[serde(skip)]
+    pub conditions: Vec<Expr>,
     /// For a counting rule's backtest: `| fields` keeps apart values that differ in bytes that are not UTF-8,
     /// and `@file-id` in each row tells the versions of a key apart.
     #[serde(skip)]

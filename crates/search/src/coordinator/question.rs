@@ -142,7 +142,8 @@ impl Question {
         if (computes || query.is_past_fifth_format()) && local.catalog.format() < spoor_catalog::SIXTH {
             return invalid(spoor_query::NEEDS_UPGRADE);
         }
-        let query = query.with_lists(&request.lists);
+        let mut query = query.with_lists(&request.lists);
+        query.filter = request.conditions.into_iter().fold(query.filter, Expr::and_where);
         if request.limit == Some(0) {
             return invalid("`limit` must be at least 1; leave it out to get every line");
         }

@@ -22,7 +22,7 @@ use crate::history::Versions;
 use crate::logs::{LOG_FOLDERS, describe_alert};
 use crate::workload::every_file;
 use crate::world::{Machine, Node, World};
-use crate::{crews, lists, searching};
+use crate::{crews, lists, searching, sightings};
 
 const URL: &str = "s3://backup";
 
@@ -181,7 +181,10 @@ pub async fn check_restored(
     let (mut ids, mut recorded) = (BTreeSet::new(), BTreeSet::new());
     for alert in all_alerts(node).await? {
         let (described, sent) = (describe_alert(&alert.rule, &alert.raw), &world.history.lock().delivered);
-        let is_first = crews::is_ours(&alert) || lists::is_ours(&alert) || recorded.insert(described.clone());
+        let is_first = crews::is_ours(&alert)
+            || lists::is_ours(&alert)
+            || sightings::is_ours(&alert)
+            || recorded.insert(described.clone());
         ensure!(ids.insert(alert.id.clone()) && is_first, "recorded twice after the restore: {described}");
         // `check_live` below refuses one that is wrongly historical.
         let is_withheld = lists::is_ours(&alert) && alert.historical;
@@ -202,6 +205,12 @@ pub async fn check_restored(
         }
     }
 
+    if world.has_first_seen {
+        let alerts = Vec::from_iter(all_alerts(node).await?.into_iter().filter(sightings::is_ours));
+        let was_delivered =
+            |id: &str| sent_before.contains(id) || world.history.lock().delivered.contains(id);
+        sightings::check(world, &alerts, &found, was_delivered)?;
+    }
     if world.has_list {
         let entries = lists::hunted_entries(node).await?;
         let alerts = Vec::from_iter(all_alerts(node).await?.into_iter().filter(lists::is_ours));

@@ -21,6 +21,7 @@ mod panics;
 mod routed;
 mod scenario;
 mod searching;
+mod sightings;
 mod workload;
 mod world;
 
@@ -71,6 +72,9 @@ struct Options {
     /// Adds entries to a watched list while their lines land, change and are indexed again.
     #[arg(long, conflicts_with = "chores")]
     lists: bool,
+    /// Adds rules with `first_seen`.
+    #[arg(long, conflicts_with = "chores")]
+    first_seen: bool,
     /// Prints every event.
     #[arg(long)]
     trace: bool,
@@ -83,9 +87,9 @@ fn main() -> anyhow::Result<ExitCode> {
 }
 
 async fn run(
-    Options { seed, plant, doom, relapse, restore, chores, cold, lists, trace, .. }: Options,
+    Options { seed, plant, doom, relapse, restore, chores, cold, lists, first_seen, trace, .. }: Options,
 ) -> anyhow::Result<String> {
-    let world = world::World::new(seed, plant, cold, lists, trace);
+    let world = world::World::new(seed, plant, cold, lists, first_seen, trace);
     let mut violation = world.violation.subscribe();
     let play = async {
         if chores {
@@ -119,7 +123,7 @@ fn run_one(options: Options) -> anyhow::Result<usize> {
 }
 
 fn run_many(
-    Options { seed, count, plant, doom, relapse, restore, chores, cold, lists, .. }: Options,
+    Options { seed, count, plant, doom, relapse, restore, chores, cold, lists, first_seen, .. }: Options,
 ) -> anyhow::Result<usize> {
     let (program, seeds) = (std::env::current_exe()?, seed..seed + count);
     let plant =
@@ -135,6 +139,7 @@ fn run_many(
             .args(chores.then_some("--chores"))
             .args(cold.then_some("--cold"))
             .args(lists.then_some("--lists"))
+            .args(first_seen.then_some("--first-seen"))
             .status()
     };
     let statuses: Vec<_> = seeds.into_par_iter().map(run).collect::<Result<_, _>>()?;

@@ -18,7 +18,7 @@ use crate::displacing::Heads;
 use crate::logs::{FileName, RULES, START, Version, overwrites, source_name, source_url};
 use crate::workload::{every_file, every_line};
 use crate::world::{Machine, Node, World};
-use crate::{cold, crews, half_broken, lists, nemesis, searching};
+use crate::{cold, crews, half_broken, lists, nemesis, searching, sightings};
 
 const EPISODES: usize = 10;
 /// The last is removed midway.
@@ -37,7 +37,7 @@ pub async fn play(world: &Arc<World>, (doom, relapse): (Option<String>, bool), r
     let mut heads =
         Heads::collect(&world.bucket, Environment::seeded(world.below(u64::MAX), machines[0].clock.clone()))
             .await?;
-    set_up(&first).await?;
+    set_up(&first, world.has_first_seen).await?;
     if world.has_cold_storage {
         cold::turn_on(&first).await?;
     }
@@ -128,7 +128,7 @@ pub async fn started(machine: &Machine) -> Result<Node> {
     node.ok().and_then(|node| node.ok()?.clone()).context("a node did not start")
 }
 
-async fn set_up(node: &Node) -> Result<()> {
+async fn set_up(node: &Node, has_first_seen: bool) -> Result<()> {
     for number in 1..=SOURCES {
         let (name, url) = (source_name(SourceId(number)), source_url(SourceId(number)));
         let settings = SourceSettings { overwrites: overwrites(SourceId(number)), ..Default::default() };
@@ -137,11 +137,10 @@ async fn set_up(node: &Node) -> Result<()> {
         let add = Command::AddSource { name, url, added_at: START, settings };
         node.catalog.commit(Command::Together(vec![add, backfill])).await?;
     }
-    let saved = node
-        .alerts
-        .rules()
-        .add(vec![RuleFile { name: "rules".into(), text: [RULES, crews::RULES].join("---") }])
-        .await?;
+    let texts =
+        Vec::from_iter([RULES, crews::RULES].into_iter().chain(has_first_seen.then_some(sightings::RULES)));
+    let saved =
+        node.alerts.rules().add(vec![RuleFile { name: "rules".into(), text: texts.join("---") }]).await?;
     ensure!(!saved.iter().any(|rule| matches!(rule.outcome, SaveOutcome::Refused { .. })), "{saved:?}");
     // Nothing is sent there: the world's receiver takes every request.
     let url = Some("http://localhost/alerts".into());
@@ -185,8 +184,9 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
     let (blocks, entries) = (every_line(node, snapshot).await?, every_file(&ledger).await?);
     let alerts: Vec<_> = node.alerts.list(Default::default()).await?.try_collect().await?;
     let (of_list, alerts): (Vec<_>, Vec<_>) = alerts.into_iter().partition(lists::is_ours);
+    let (first_seen, alerts): (Vec<_>, Vec<_>) = alerts.into_iter().partition(sightings::is_ours);
     let newest = node.catalog.confirmed().await?;
-    {
+    let visible = {
         let history = world.history.lock();
         let visible = history.check_answer(&landed, snapshot, &blocks)?;
         history.check_ledger(&entries, &landed, &visible)?;
@@ -196,6 +196,10 @@ async fn settled(world: &World, node: &Node, windows_have_closed: bool) -> Resul
         let saved = Vec::from_iter(history.acknowledged.iter().map(|id| history.attempts[id]));
         lists::check_live(&history.listed, &listed, &saved, &of_list, &history.delivered)?;
         history.check_marks(&newest)?;
+        visible
+    };
+    if world.has_first_seen {
+        sightings::check(world, &first_seen, &visible, |id| world.history.lock().delivered.contains(id))?;
     }
     searching::check_finds_exactly(world, node, &landed).await?;
     for alert in &of_list {

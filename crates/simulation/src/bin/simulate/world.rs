@@ -46,6 +46,7 @@ pub struct World {
     pub has_own_logs: AtomicBool,
     pub has_cold_storage: bool,
     pub has_list: bool,
+    pub has_first_seen: bool,
     pub network: Network,
     pub plant: Option<Plant>,
     pub history: Mutex<History>,
@@ -101,6 +102,7 @@ impl World {
         plant: Option<Plant>,
         has_cold_storage: bool,
         has_list: bool,
+        has_first_seen: bool,
         trace: bool,
     ) -> Arc<Self> {
         let began = Instant::now();
@@ -111,6 +113,7 @@ impl World {
             has_own_logs: false.into(),
             has_cold_storage,
             has_list,
+            has_first_seen,
             network: Network::default(),
             plant,
             history: Mutex::default(),
@@ -264,6 +267,9 @@ impl World {
         started.get_or_init(|| searcher.clone());
         if self.has_list {
             alerts.start_hunting(searcher.clone(), crate::lists::hunt_limits());
+        }
+        if self.has_first_seen {
+            alerts.start_first_seen(Arc::new(spoor_node::HistorySearches::for_duties(searcher.clone())));
         }
         let node = Node { catalog, alerts, indexer, searcher, store, environment };
         machine.node.send_replace(Some(node.clone()));

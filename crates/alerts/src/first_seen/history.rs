@@ -1,0 +1,154 @@
+//! Asks the index which candidates have been seen before. This crate must not know how searches work, so the node does them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use spoor_catalog::Snapshot;
+use spoor_model::{SourceId, TimeRange};
+use spoor_query::Expr;
+use spoor_rules::{Candidate, FirstSeen, SearchedRow};
+
+/// With two fields each, the search is still a hunt.
+const CANDIDATES_PER_SEARCH: usize = 128;
+const SEARCHES_AT_ONCE: usize = 4;
+
+pub trait HistorySearcher: Send + Sync + 'static {
+    /// The rows, and then the gaps. A search that fails or is refused has a gap for all its time.
+    fn search(&self, search: HistorySearch) -> BoxStream<'static, Found>;
+}
+
+pub struct HistorySearch {
+    /// The caller pins it.
+    pub snapshot: Arc<Snapshot>,
+    pub query: String,
+    /// Each source's, in place of the query's own.
+    pub filters: BTreeMap<SourceId, Expr>,
+    /// As if each were one more `where`.
+    pub conditions: Vec<Expr>,
+    pub time: TimeRange,
+    pub limit: u64,
+}
+
+pub enum Found {
+    Row(SearchedRow),
+    /// Neither the limit nor expired lines are one.
+    Gap(HistoryGap),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct HistoryGap {
+    pub kind: GapKind,
+    /// Empty if it is of them all.
+    pub source: String,
+    pub time: TimeRange,
+    pub reason: String,
+}
+
+/// The later ones are more worth waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GapKind {
+    /// Another search would have it too.
+    Lasting,
+    /// It may not.
+    Passing,
+    /// The lines are being indexed.
+    Filling,
+    /// Lines may also be given twice, so that not even those that are found prove anything.
+    Moving,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Seen {
+    Before,
+    Never,
+    Unknown(HistoryGap),
+}
+
+/// One rule's lines in one snapshot.
+pub struct RuleHistory<'a> {
+    pub searcher: &'a dyn HistorySearcher,
+    pub snapshot: &'a Arc<Snapshot>,
+    pub rule: &'a FirstSeen,
+    pub filters: BTreeMap<SourceId, Expr>,
+}
+
+impl HistoryGap {
+    pub fn describe(&self) -> String {
+        if self.source.is_empty() { self.reason.clone() } else { format!("{}: {}", self.source, self.reason) }
+    }
+}
+
+impl RuleHistory<'_> {
+    /// One answer for each.
+    pub async fn seen(&self, candidates: &[&Candidate]) -> Vec<Seen> {
+        let searches =
+            Vec::from_iter(candidates.chunks(CANDIDATES_PER_SEARCH).map(|it| self.settle(it).boxed()));
+        stream::iter(searches).buffered(SEARCHES_AT_ONCE).concat().await
+    }
+
+    /// The commonest combinations fill a search's limit, so it is repeated without those that it has settled.
+    async fn settle(&self, candidates: &[&Candidate]) -> Vec<Seen> {
+        let mut answers = vec![Seen::Never; candidates.len()];
+        let is_open = |at: &usize| !self.filters.is_empty() && !candidates[*at].reach.is_empty();
+        let (mut open, mut spare_lines) =
+            (Vec::from_iter((0..candidates.len()).filter(is_open)), CANDIDATES_PER_SEARCH as u64);
+        while !open.is_empty() {
+            let asked = Vec::from_iter(open.iter().map(|&at| candidates[at]));
+            let limit = asked.iter().map(|it| it.unjudged()).sum::<u64>().saturating_add(spare_lines);
+            let (are_known, is_cut, gaps) = self.search(&asked, limit).await;
+            let mut still_open = Vec::new();
+            for (at, is_known) in open.drain(..).zip(are_known) {
+                let own = gaps.iter().filter(|gap| gap.time.overlaps(candidates[at].reach));
+                answers[at] = match own.max_by_key(|gap| gap.kind) {
+                    Some(gap) if gap.kind == GapKind::Moving => Seen::Unknown(gap.clone()),
+                    _ if is_known => Seen::Before,
+                    _ if is_cut => {
+                        still_open.push(at);
+                        continue;
+                    }
+                    gap => gap.cloned().map_or(Seen::Never, Seen::Unknown),
+                };
+            }
+            if 4 * still_open.len() > 3 * asked.len() {
+                spare_lines = spare_lines.saturating_mul(4);
+            }
+            open = still_open;
+        }
+        answers
+    }
+
+    /// Which of them it shows to be known, whether it met its limit, and its gaps.
+    async fn search(&self, asked: &[&Candidate], limit: u64) -> (Vec<bool>, bool, Vec<HistoryGap>) {
+        let mut by_key = HashMap::<_, Vec<usize>>::default();
+        asked.iter().enumerate().for_each(|(at, it)| by_key.entry(it.combination.key).or_default().push(at));
+        let mut answer = self.searcher.search(HistorySearch {
+            snapshot: self.snapshot.clone(),
+            query: self.rule.query(),
+            filters: self.filters.clone(),
+            conditions: self.rule.conditions(asked.iter().map(|it| &it.combination)),
+            time: asked.iter().map(|it| it.reach).fold(TimeRange::EMPTY, TimeRange::hull),
+            limit,
+        });
+        let (mut found, mut are_known) = (vec![0; asked.len()], vec![false; asked.len()]);
+        let (mut rows, mut gaps) = (0, Vec::new());
+        while let Some(item) = answer.next().await {
+            let row = match item {
+                Found::Row(row) => row,
+                Found::Gap(gap) => {
+                    gaps.push(gap);
+                    continue;
+                }
+            };
+            rows += 1;
+            let places = self.rule.key_of(&row).and_then(|key| by_key.get(&key)).into_iter().flatten();
+            for &at in places.filter(|&&at| asked[at].reach.contains(row.time)) {
+                found[at] += 1;
+                are_known[at] |= asked[at].is_known_by(found[at], &row.raw);
+            }
+        }
+        (are_known, rows >= limit, gaps)
+    }
+}

@@ -1,0 +1,87 @@
+//! Searches the past on behalf of rules with `first_seen`, for their duties and for backtests.
+
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt};
+use spoor_alerts::{Found, GapKind, HistoryGap, HistorySearch, HistorySearcher};
+use spoor_model::{TimeRange, Timestamp};
+use spoor_search::{Event, GapCode, SearchError, SearchRequest, Searcher, Uncovered};
+
+const PRINCIPAL: &str = "(first sightings)";
+
+pub struct HistorySearches {
+    pub(crate) searcher: Searcher,
+    /// Says who asks, with what rights and scan limit.
+    pub(crate) asker: SearchRequest,
+}
+
+impl HistorySearches {
+    pub fn for_duties(searcher: Searcher) -> Self {
+        Self {
+            searcher,
+            asker: SearchRequest { principal: PRINCIPAL.to_owned(), ..SearchRequest::default() },
+        }
+    }
+}
+
+impl HistorySearcher for HistorySearches {
+    fn search(&self, search: HistorySearch) -> BoxStream<'static, Found> {
+        let HistorySearch { snapshot, query, filters, conditions, time, limit } = search;
+        let names = filters.keys().filter_map(|id| Some(snapshot.source(*id)?.source.name.clone()));
+        let request = SearchRequest {
+            query,
+            from: Some(time.from).filter(|it| *it > Timestamp::MIN),
+            to: Some(time.to).filter(|it| *it < Timestamp::MAX),
+            sources: Some(names.collect()),
+            filters: Some(filters),
+            conditions,
+            limit: Some(limit),
+            exact_fields: true,
+            snapshot: Some(snapshot),
+            ..self.asker.clone()
+        };
+        let whole = move |kind, reason| Found::Gap(HistoryGap { kind, source: String::new(), time, reason });
+        let mut has_ended = false;
+        let convert = move |event| match event {
+            _ if has_ended => Vec::new(),
+            Event::Row { values } => vec![match serde_json::from_value(values.into()) {
+                Ok(row) => Found::Row(row),
+                Err(error) => whole(GapKind::Passing, error.to_string()),
+            }],
+            Event::Summary(summary) => {
+                has_ended = true;
+                summary.uncovered.into_iter().filter_map(gap_of).map(Found::Gap).collect()
+            }
+            Event::Error { error } => {
+                has_ended = true;
+                vec![whole(GapKind::Passing, error)]
+            }
+            _ => Vec::new(),
+        };
+        let searcher = self.searcher.clone();
+        let start = async move {
+            let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);
+            let refusal = match searcher.search(request).await {
+                Ok(events) => return events.chain(cut_short).map(convert).flat_map(stream::iter).boxed(),
+                Err(SearchError::OverLimit(_)) => whole(
+                    GapKind::Lasting,
+                    "the search for earlier lines would pass the scan limit".to_owned(),
+                ),
+                Err(error) => whole(GapKind::Passing, error.to_string()),
+            };
+            stream::iter([refusal]).boxed()
+        };
+        start.flatten_stream().boxed()
+    }
+}
+
+fn gap_of(Uncovered { source, from, to, code, reason, .. }: Uncovered) -> Option<HistoryGap> {
+    use GapCode::*;
+    let kind = match code {
+        Limit | Expired => return None,
+        Splitting => GapKind::Moving,
+        Backfill | Restoring | IndexLost => GapKind::Filling,
+        ScanLimit | FilesFailed | FileDeleted | FileUnreadable | Undecoded | OlderReading => GapKind::Lasting,
+        _ => GapKind::Passing,
+    };
+    Some(HistoryGap { kind, source, time: TimeRange { from, to }, reason })
+}
