@@ -5,7 +5,7 @@ and missed the line, for good.
 
 **Cause.** Only the copies of 0.1.0 and 0.2.0 were [read as a file](../reindexing.md#copies). Later ones may give a block several rows, and keep asides apart.
 
-**Fix.** `pipeline/whole_copy.rs` joins the rows, less the sections that they share. Asides that the new reading does not meet are carried over, as are the file's digest and the word that it was cut short.
+**Fix.** `pipeline/fetch/whole_copy.rs` joins the rows, less the sections that they share. Asides that the new reading does not meet are carried over, as are the file's digest and the word that it was cut short.
 
 **Guessed wrongly.** That a header's line end is in the first block, as it was in 0.2.0. A comparison of 17 kinds of file, deleted and not, showed each table's first row joined to its header.
 

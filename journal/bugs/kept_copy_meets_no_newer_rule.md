@@ -6,7 +6,7 @@
 
 **Cause.** The old reading was kept by not indexing the file at all, and rules run only while indexing.
 
-**Fix.** Each block of the copy says how it was read. `pipeline/as_indexed.rs` indexes those blocks again as they are, with today's rules. The file still counts as kept,
+**Fix.** Each block of the copy says how it was read. `pipeline/index/as_indexed.rs` indexes those blocks again as they are, with today's rules. The file still counts as kept,
 and [answers that today's reading would change are partial](unchecked_kept_file_is_no_gap.md). Taking the poorer reading would lose saved lines for good.
 
 **Test.** `a_gone_file_that_keeps_its_reading_meets_a_newer_rule_by_that_reading_once` in `indexer/tests/indexing/rereading.rs`.

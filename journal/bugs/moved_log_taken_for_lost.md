@@ -11,7 +11,7 @@ shifts twice and is compressed, which seed 7330296 does, or if its next name is 
 rotated names alone did not mend the two traced cases.
 
 **Fix.** Discovery notes a hash of the first 4 KiB of each new local file's text. Before a loss is recorded, the source is searched for the inode, for a later
-generation of the log, and for a file that is no older and starts with that text (`pipeline/whereabouts.rs`). It looks three times, as files move meanwhile.
+generation of the log, and for a file that is no older and starts with that text (`pipeline/local/whereabouts.rs`). It looks three times, as files move meanwhile.
 
 **Tests.** In `crates/indexer/tests/indexing/vanishing.rs`: `a_numbered_log_that_is_deleted_while_it_waits_is_a_gap`,
 `a_waiting_log_is_lost_only_if_no_file_has_its_lines_whichever_name_was_found_first` and `a_waiting_log_that_grows_and_is_compressed_and_moved_between_two_listings_is_no_gap`.

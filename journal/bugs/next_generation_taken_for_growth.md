@@ -7,7 +7,7 @@
 **Cause.** A batch traces a log once, and opens it anew for each read. The same file with a greater size passed for growth, so the next generation's lines were committed with the
 first line and clues of the one before, and no rotated file could find them.
 
-**Fix.** If a file has grown by the end of a read, `pipeline/local.rs` also requires that it begins with the 4 KiB that were traced. Otherwise it has changed, and is traced again.
+**Fix.** If a file has grown by the end of a read, `pipeline/local/file.rs` also requires that it begins with the 4 KiB that were traced. Otherwise it has changed, and is traced again.
 
 **Cost.** Those 4 KiB are read again.
 

@@ -16,7 +16,7 @@ may say the same again, and that must page.
 renamed, as each numbered generation is. The list of old files now has a fingerprint of their inode, date and size too, at 8 bytes a file
 (`an_old_file_of_many_that_is_renamed_before_it_is_read_pages_nobody`).
 
-Compressors and logrotate keep a file's date, so a blob of another 8 bytes a file has its name, date and length together (`pipeline/older_files.rs`,
+Compressors and logrotate keep a file's date, so a blob of another 8 bytes a file has its name, date and length together (`pipeline/prepare/older_files.rs`,
 `an_old_file_of_many_that_is_compressed_with_its_date_pages_nobody`). In such a source, a new compressed file that is dated before `source add` is decoded once more.
 
 **Open.** Such a file still pages if it grows, is copied, or is compressed through a pipe, before its turn (`known_issue_old_file_of_many_pages_when_compressed`). Name and length alone

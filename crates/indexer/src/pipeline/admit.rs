@@ -17,12 +17,12 @@ use spoor_model::{
 use spoor_records::{Numbering, ReadOptions};
 use spoor_store::{ReadError, object_path, version_of};
 
-use super::filled::{is_filled_further, may_be_mapped};
-use super::folder::{Folder, Stat};
+use super::fetch::origin::Origin;
+use super::identity::past::{Line, Past};
 use super::identity::{Plan, Subject};
-use super::local::explain;
-use super::origin::Origin;
-use super::past::{Line, Past};
+use super::local::file::explain;
+use super::local::filled::{is_filled_further, may_be_mapped};
+use super::local::folder::{Folder, Stat};
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
 use crate::failure::{Need, has_crashed, need, reading_of};

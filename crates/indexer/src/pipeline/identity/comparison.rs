@@ -31,9 +31,9 @@ use super::samples::{Hunted, Samples};
 use super::subject::{Context, Seen, Subject, blocking, unavailable};
 use super::{recoded, saved, unmarked};
 use crate::failure::reading_of;
-use crate::pipeline::local::explain;
-use crate::pipeline::marks::{HEAD_BYTES, Marker};
-use crate::pipeline::origin::Origin;
+use crate::pipeline::fetch::origin::Origin;
+use crate::pipeline::local::file::explain;
+use crate::pipeline::text::marks::{HEAD_BYTES, Marker};
 use crate::readable::old_version_of;
 
 /// Other settings can move a time by as much as the zones differ.

@@ -14,8 +14,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::prints::{Dating, Print};
 use super::record_sum::RecordSum;
-use crate::pipeline::decoding::unless_undecodable;
-use crate::pipeline::marks::Marker;
+use crate::pipeline::text::decoding::unless_undecodable;
+use crate::pipeline::text::marks::Marker;
 
 /// What two records must share to be equal.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -338,7 +338,7 @@ mod tests {
     use std::io;
 
     use super::*;
-    use crate::pipeline::decoding::with_text;
+    use crate::pipeline::text::decoding::with_text;
 
     /// Gives the error that the spool of a Parquet file does.
     struct FullDisk;

@@ -12,7 +12,7 @@ use spoor_model::{FileRef, Reading, TimeRange};
 use spoor_segment::Candidate;
 use spoor_store::OldVersion;
 
-use crate::pipeline::past::{Past, Review};
+use super::past::{Past, Review};
 use crate::writing_order::is_named_like_table;
 
 pub enum Verdict {

@@ -8,10 +8,10 @@ use spoor_store::{ReadError, object_path};
 use super::earlier::Earlier;
 use super::sections::lengths_in;
 use super::subject::{Context, Seen, Subject, blocking};
-use crate::pipeline::folder::Stat;
-use crate::pipeline::marks::Marker;
-use crate::pipeline::old_logs::has_drafts_name;
-use crate::pipeline::origin::Origin;
+use crate::pipeline::fetch::origin::Origin;
+use crate::pipeline::local::folder::Stat;
+use crate::pipeline::local::old_logs::has_drafts_name;
+use crate::pipeline::text::marks::Marker;
 
 /// How much of a changed file is compared.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,8 +7,8 @@ use spoor_model::ReadSettings;
 use spoor_store::ReadError;
 
 use super::subject::{Context, Seen, Subject};
-use crate::pipeline::decoding::with_text;
-use crate::pipeline::marks::Marker;
+use crate::pipeline::text::decoding::with_text;
+use crate::pipeline::text::marks::Marker;
 
 /// How much of the file's text, as it is decoded now, was the entry's.
 pub(super) async fn length_of(

@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::lines::Surveyor;
 use super::opening::Opening;
 use super::subject::{Context, Subject, blocking, unavailable};
-use crate::pipeline::decoding::unless_undecodable;
+use crate::pipeline::text::decoding::unless_undecodable;
 use crate::readable::is_damage;
 
 /// At each end of a block.

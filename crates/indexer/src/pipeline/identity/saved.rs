@@ -15,7 +15,7 @@ use super::prints::Print;
 use super::recoded;
 use super::subject::{Context, unavailable};
 use crate::node::Node;
-use crate::pipeline::held_blocks::{HeldBlocks, report_row};
+use crate::pipeline::fetch::held_blocks::{HeldBlocks, report_row};
 
 #[derive(Default)]
 pub(super) struct Saved {

@@ -11,8 +11,8 @@ use spoor_catalog::{FileEntry, FileOutcome, Mark};
 use spoor_records::{SectionSum, is_asides, own_records, section_sums};
 use spoor_segment::Candidate;
 
-use crate::pipeline::marks::Marker;
-use crate::pipeline::whole_copy::without_overlaps;
+use crate::pipeline::fetch::whole_copy::without_overlaps;
+use crate::pipeline::text::marks::Marker;
 
 /// Of text that lies in no block, such as a table's header.
 const SLACK_MAX: u64 = 1 << 20;

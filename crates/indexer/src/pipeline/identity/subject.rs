@@ -9,13 +9,13 @@ use spoor_model::rotation::split;
 use spoor_model::{FileRef, FileVersion, Overwrites, Source};
 use spoor_store::{Abilities, ReadError};
 
+use super::lost_rows::LostRows;
 use crate::exclusions::Exclusions;
 use crate::node::Node;
-use crate::pipeline::decoding::with_text;
-use crate::pipeline::folder::{Folder, Stat};
-use crate::pipeline::lost_rows::LostRows;
-use crate::pipeline::origin::Origin;
-use crate::pipeline::tools::Tools;
+use crate::pipeline::fetch::origin::Origin;
+use crate::pipeline::fetch::tools::Tools;
+use crate::pipeline::local::folder::{Folder, Stat};
+use crate::pipeline::text::decoding::with_text;
 
 /// What the files of one batch share.
 pub struct Context<'a> {

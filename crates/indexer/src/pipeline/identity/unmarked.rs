@@ -9,8 +9,8 @@ use spoor_store::ReadError;
 use super::earlier::Earlier;
 use super::sections::{Checksums, lengths_in};
 use super::subject::{Context, Seen, Subject, unavailable};
-use crate::pipeline::held_blocks::HeldBlocks;
-use crate::pipeline::marks::Marker;
+use crate::pipeline::fetch::held_blocks::HeldBlocks;
+use crate::pipeline::text::marks::Marker;
 
 /// Fills in their checksums, whether they are copied, and whether the subject starts with them.
 pub(super) async fn compare(

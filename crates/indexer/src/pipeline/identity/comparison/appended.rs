@@ -17,7 +17,7 @@ use super::super::lines::{Survey, has_two_times, times_of};
 use super::super::plan::Gift;
 use super::super::subject::unavailable;
 use super::{Comparison, Outcome, bytes_of};
-use crate::pipeline::marks::HEAD_BYTES;
+use crate::pipeline::text::marks::HEAD_BYTES;
 
 struct Run {
     /// Positions in the survey.

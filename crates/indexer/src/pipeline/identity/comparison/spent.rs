@@ -18,7 +18,7 @@ use super::super::lines::{has_two_times, times_of};
 use super::super::presence::{look, starts_with, unless_unreadable};
 use super::super::subject::{Seen, unavailable};
 use super::{Comparison, Outcome};
-use crate::pipeline::marks::Marker;
+use crate::pipeline::text::marks::Marker;
 
 impl Comparison<'_> {
     /// For an entry that is about to give lines. `is_kept` says that a file beside the subject may still have its text.

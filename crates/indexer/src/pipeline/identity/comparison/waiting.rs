@@ -18,7 +18,7 @@ use super::super::samples::Hunted;
 use super::super::saved;
 use super::{Comparison, bytes_of};
 use crate::node::Place;
-use crate::pipeline::marks::{HEAD_BYTES, first_hole};
+use crate::pipeline::text::marks::{HEAD_BYTES, first_hole};
 
 /// A file that is never still stops being waited for at this multiple of the patience.
 const PATIENCES_OF_A_BUSY_FILE: u32 = 3;

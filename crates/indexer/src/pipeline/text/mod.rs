@@ -1,0 +1,4 @@
+//! Decodes and hashes a file's text.
+
+pub(super) mod decoding;
+pub(super) mod marks;
