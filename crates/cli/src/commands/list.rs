@@ -113,7 +113,7 @@ pub async fn run(command: Command, client: Client) -> Result<ExitCode> {
         Command::Remove { name, entry: None } => drop(client.delete(&["lists", &name]).json().await?),
         Command::Remove { name, entry } => {
             let list = client.post(&["lists", &name, "removals"], &json!({ "entry": entry })).json().await?;
-            note(&format!("{name} has {} entries: {} removed.", list["entries"], list["removed"]));
+            note(&format!("{name} has {}: {} removed.", size_of_list(&list), list["removed"]));
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -148,16 +148,18 @@ async fn add(new: New, client: &Client) -> Result<ExitCode> {
     Ok(if has_left_out || is_guessed || has_gaps { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
 }
 
+fn size_of_list(list: &Value) -> String {
+    format!("{} {}", list["entries"], if list["entries"] == 1 { "entry" } else { "entries" })
+}
+
 /// True if some entries were not understood.
 fn report(list: &Value) -> Result<bool> {
     let counts = ["added", "changed", "removed"].map(|what| format!("{} {what}", list[what])).join(", ");
-    note(&format!("{} has {} entries: {counts}.", cell(&list["name"]), list["entries"]));
+    note(&format!("{} has {}: {counts}.", cell(&list["name"]), size_of_list(list)));
     if let Some(columns @ [_, ..]) = list["key_columns"].as_array().map(Vec::as_slice) {
         let columns = Vec::from_iter(columns.iter().map(cell)).join(", ");
-        note(&format!(
-            "{} are indicators. `in list` and `lookup` go by the column {columns}.",
-            list["indicators"]
-        ));
+        let are = if list["indicators"] == 1 { "is an indicator" } else { "are indicators" };
+        note(&format!("{} {are}. `in list` and `lookup` go by the column {columns}.", list["indicators"]));
     }
     if let Some(columns) = list["other_columns"]["text"].as_str() {
         note(&format!("Not taken for indicators: {columns}. --column chooses them."));

@@ -22,7 +22,7 @@ pub struct Args {
     url: String,
     #[command(flatten)]
     access: BackupAccess,
-    /// Where the new index is to be. It must have no catalog
+    /// Where the new index is to be. It must have no catalog, unless this restore was interrupted there
     #[arg(long, env = "SPOOR_INDEX", value_name = "URL")]
     index: String,
     /// Restore this backup, and not the newest
@@ -184,7 +184,7 @@ fn describe(plan: &Plan, revoked: &[String], revoked_groups: &[String]) -> Resul
     }
     say(&format!(
         "\nEvery change after {taken_at} is lost: to sources, rules, destinations, tokens and groups, and each dismissal and \
-         erasure. Make those again. Alerts from after then are raised and sent again, under the same IDs."
+         erasure. Make those again. Alerts from after then are raised and sent again, usually under the same IDs."
     ))?;
     let destinations = spoor_alerts::destination_names(plan.snapshot());
     if !destinations.is_empty() && !plan.snapshot().is_trial() {

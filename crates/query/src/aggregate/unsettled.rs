@@ -70,7 +70,7 @@ impl<'a> Unsettled<'a> {
         match self {
             Self::Owner(field) => format!(
                 "In {lines} of the lines, a shipper and its message each have their own `{0}`, and only one was counted. \
-                 Write `@shipper.{0}` or the like of `message.{0}`, or set the source's wrapper.",
+                 Write `@shipper.{0}` or the like of `message.{0}`, or set the source's wrapper and index it again.",
                 field.as_str()
             ),
             Self::Number(field) => format!(
