@@ -111,8 +111,8 @@ async fn only_the_first_or_the_chosen_column_holds_keys() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn neither_a_title_row_nor_the_header_below_it_holds_a_key() {
-    let update = Update { is_table: Some(true), ..watched() };
+async fn a_chosen_title_finds_the_header_below_title_rows() {
+    let update = Update { is_table: Some(true), columns: Some(vec!["user".into()]), ..watched() };
     for titles in
         ["Staff\n", "Staff list,,\n", "Staff,,\n,,\n", "Staff list\nAs of: 1 March\n\n", "\"Staff, all\",,\n"]
     {
@@ -123,18 +123,23 @@ async fn neither_a_title_row_nor_the_header_below_it_holds_a_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn rows_that_fill_one_cell_are_not_taken_for_titles() {
-    let update = Update { is_table: Some(true), ..watched() };
-    for file in [
-        "user,\nann,\nbob,left\ncy,new\ndee,new\n",
-        "user name,\nann,\nbob,left\ncy,new\ndee,new\n",
-        "user,\nann,new\nbob,left\n",
-        "ann\nbob,left\n",
-        "ann\nbob,left\ncy,new\ndee\neve\n",
-    ] {
-        let found = finds(&update, &[file], &["ann", "bob"]).await;
-        assert!(found.iter().all(|(_, is_key)| *is_key), "{file}");
+async fn no_row_is_taken_for_a_title_or_for_the_header_below_one() {
+    let mut lost = Vec::new();
+    for header in
+        ["user,\n", "user name,\n", "user name,\n\n", "user,\n,\n", "user\n", "Staff list\nuser,site\n"]
+    {
+        for rows in [
+            "ann,new\nbob,left\ncy,new\n",
+            "ann,\nbob,left\ncy,new\ndee,new\n",
+            "ann\nbob,left\ncy,new\n",
+            "ann\nbob,left\ncy,new\ndee\neve\n",
+        ] {
+            let (file, update) = (format!("{header}{rows}"), Update { is_table: Some(true), ..watched() });
+            let found = finds(&update, &[&file], &["ann", "bob", "cy"]).await;
+            lost.extend(found.iter().any(|(_, is_key)| !is_key).then_some(file));
+        }
     }
+    assert_eq!(lost, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -57,7 +57,7 @@ pub(super) fn read_into(
     let text = with_masks_joined(&text);
     let mut reader = Reader { is_table, awaits_header: is_table, ..Reader::new(&text, builder) };
     if is_table {
-        reader.title_rows = count_title_rows(&text, &mut reader.readers);
+        reader.title_rows = count_title_rows(&text, &mut reader.readers, &reader.builder.columns);
     }
     let (mut rest, mut lines_read) = (&*text, 0);
     while !rest.is_empty() {
