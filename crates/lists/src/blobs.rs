@@ -1,11 +1,14 @@
 //! This crate's way to the catalog and the bucket.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::Catalog;
 use spoor_model::{Environment, ObjectId, ObjectKind};
-use spoor_store::{ReadError, Reader, object_path, put_immutable};
+use spoor_store::{Path, ReadError, Reader, object_path, put_immutable};
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{ListsError, Result};
@@ -49,26 +52,44 @@ pub(crate) struct Blobs {
     pub catalog: Catalog,
     pub environment: Environment,
     pub reader: Reader,
+    /// A large table is sorted in memory, so one is written at a time.
+    pub table_writers: Arc<Semaphore>,
 }
 
 impl Blobs {
-    pub async fn write(&self, mut bytes: Vec<u8>) -> Result<ObjectId> {
-        let id = ObjectId::new(&self.environment, self.catalog.latest().seq());
-        let path = object_path(&id.key(ObjectKind::Blob));
+    pub fn new_id(&self) -> ObjectId {
+        ObjectId::new(&self.environment, self.catalog.latest().seq())
+    }
+
+    pub async fn write(&self, bytes: Vec<u8>) -> Result<ObjectId> {
+        let id = self.new_id();
+        self.write_as(id, bytes).await.map(|()| id)
+    }
+
+    pub async fn write_as(&self, id: ObjectId, mut bytes: Vec<u8>) -> Result<()> {
+        let path = path_of(id);
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
         let written = put_immutable(self.reader.store(), &path, bytes.into()).await;
-        written.map(|()| id).map_err(|error| ListsError::Unavailable(format!("cannot write {path}: {error}")))
+        written.map_err(|error| ListsError::Unavailable(format!("cannot write {path}: {error}")))
     }
 
     pub async fn read(&self, id: ObjectId) -> Result<Bytes> {
-        let path = object_path(&id.key(ObjectKind::Blob));
-        let bytes = self.reader.whole(&path).await.map_err(|error| match error {
-            ReadError::Missing => ListsError::Damaged(format!("{path} is missing")),
-            error => ListsError::Unavailable(format!("cannot read {path}: {error}")),
-        })?;
+        let path = path_of(id);
+        let bytes = self.reader.whole(&path).await.map_err(|error| read_error(&path, error))?;
         let body =
             sound_body(&bytes).ok_or_else(|| ListsError::Damaged(format!("{path} fails its checksum")))?;
         Ok(bytes.slice_ref(body))
+    }
+}
+
+pub(crate) fn path_of(blob: ObjectId) -> Path {
+    object_path(&blob.key(ObjectKind::Blob))
+}
+
+pub(crate) fn read_error(path: &Path, error: ReadError) -> ListsError {
+    match error {
+        ReadError::Missing => ListsError::Damaged(format!("{path} is missing")),
+        error => ListsError::Unavailable(format!("cannot read {path}: {error}")),
     }
 }
 

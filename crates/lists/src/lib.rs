@@ -9,6 +9,7 @@ mod entry;
 mod error;
 mod filter;
 mod in_rules;
+mod large_table;
 mod limits;
 mod list;
 mod members;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{Catalog, Command, CommitError, Refusal, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::Environment;
-use spoor_query::{FeedEntry, Members};
+use spoor_query::{FeedEntry, ListUse, Members, UnreadChunk};
 use spoor_store::Store;
 use tokio::sync::{Mutex, Semaphore};
 
@@ -34,6 +35,7 @@ pub use crate::entry::{Added, Entry, EntryId, Rank, Second};
 pub use crate::error::ListsError;
 use crate::error::Result;
 pub use crate::in_rules::{ListsInRules, Usage};
+pub use crate::large_table::read_chunks;
 pub use crate::limits::Limits;
 pub use crate::list::{Likeness, List, Settings, blob_is_corrupt, next_version, version_in};
 use crate::members::MemberCache;
@@ -74,7 +76,12 @@ impl Lists {
             large_updates: Semaphore::new(1),
         });
         Self {
-            blobs: Blobs { catalog, environment, reader: store.into() },
+            blobs: Blobs {
+                catalog,
+                environment,
+                reader: store.into(),
+                table_writers: Semaphore::new(1).into(),
+            },
             limits: Limits::default(),
             shared,
         }
@@ -179,6 +186,26 @@ impl Lists {
 
     pub async fn members(&self, list: &List) -> Result<Arc<Members>> {
         self.shared.members.get(&self.blobs, &self.limits, list).await
+    }
+
+    /// As [`Self::members`], checked for this use. A search can also look up a list that is too large for that, which
+    /// then has only its table, and that [in chunks](read_chunks).
+    pub async fn members_for_a_search(&self, list: &List, usage: &ListUse) -> Result<Arc<Members>> {
+        let name = &list.name;
+        match usage {
+            ListUse::Column(title) if !self.limits.fits_in_a_query(list.size()) => {
+                let members = self.shared.members.get_large(&self.blobs, &self.limits, list).await?;
+                members.table.check_column(name, title).map_err(ListsError::Invalid).map(|()| members)
+            }
+            _ => {
+                let members = self.members(list).await?;
+                members.check(name, usage).map_err(ListsError::Invalid).map(|()| members)
+            }
+        }
+    }
+
+    pub async fn read_chunks(&self, chunks: Vec<UnreadChunk>) -> Result<()> {
+        read_chunks(&self.blobs.reader, chunks).await
     }
 
     /// What a commit of rules that name these lists must include. Fails if a rule cannot name one.

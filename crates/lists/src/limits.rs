@@ -10,6 +10,10 @@ pub struct Limits {
     /// Of a list that a query or a rule names.
     pub entries_in_a_query: u64,
     pub bytes_in_a_query: u64,
+    /// Of the rows of a larger list, which a search can still look up.
+    pub table_bytes: usize,
+    /// How much of those is read for one value.
+    pub chunk_bytes: usize,
     /// What the watched lists take together on each node.
     pub watched_bytes: u64,
     /// What a part's entries take in memory while it is written.
@@ -25,6 +29,8 @@ impl Default for Limits {
             entries: 10_000_000,
             entries_in_a_query: spoor_query::MAX_INDICATORS as u64,
             bytes_in_a_query: 256 << 20,
+            table_bytes: 1_000_000_000,
+            chunk_bytes: 512 << 10,
             watched_bytes: 1_000_000_000,
             part_bytes: 32 << 20,
             whole_text_bytes: 4 << 20,
@@ -33,11 +39,15 @@ impl Default for Limits {
 }
 
 impl Limits {
-    pub(crate) fn check_for_a_query(&self, name: &str, (entries, bytes): (u64, u64)) -> Result<()> {
-        if entries > self.entries_in_a_query || bytes > self.bytes_in_a_query {
+    pub(crate) fn fits_in_a_query(&self, (entries, bytes): (u64, u64)) -> bool {
+        entries <= self.entries_in_a_query && bytes <= self.bytes_in_a_query
+    }
+
+    pub(crate) fn check_for_a_query(&self, name: &str, size: (u64, u64)) -> Result<()> {
+        if !self.fits_in_a_query(size) {
             return Err(ListsError::TooLarge(format!(
-                "a query or a rule can name a list of up to {} entries and {} MiB, and `{name}` is larger; \
-                 watch it, or split it",
+                "a rule, `list()` and `in list()` can name a list of up to {} entries and {} MiB, and `{name}` is \
+                 larger; watch it, split it, or use `lookup` in a search",
                 self.entries_in_a_query,
                 self.bytes_in_a_query >> 20
             )));

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Register, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::names::covers;
-use spoor_model::{Level, RuleInfo, Seq, Source, Timestamp};
+use spoor_model::{Level, ObjectId, RuleInfo, Seq, Source, Timestamp};
 
 use crate::blobs::{decode, encode, sound_body};
 use crate::entry::{Added, EntryId, Rank, Second};
@@ -81,6 +81,17 @@ pub struct List {
     /// When all its entries were last listed.
     pub(crate) replaced: Second,
     pub(crate) parts: Vec<Part>,
+    /// Of just these parts.
+    pub(crate) large_table: Option<LargeTable>,
+}
+
+/// The blobs of a list's [copy for `lookup`](crate::large_table).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LargeTable {
+    /// A [`spoor_query::LookupTable`] that says where its chunks are.
+    pub directory: ObjectId,
+    /// Each is a zstd frame.
+    pub chunks: ObjectId,
 }
 
 impl List {
@@ -106,7 +117,8 @@ impl List {
     }
 
     pub(crate) fn store(&self) -> RegisterUpdate {
-        let blobs = self.parts.iter().flat_map(Part::blobs).collect();
+        let blobs = self.parts.iter().flat_map(Part::blobs);
+        let blobs = blobs.chain(self.large_table.iter().flat_map(|it| [it.directory, it.chunks])).collect();
         self.update(RegisterChange::Set { value: encode(self).into(), blobs })
     }
 

@@ -10,11 +10,11 @@ use spoor_query::Members;
 use crate::blobs::{Blobs, compute};
 use crate::error::Result;
 use crate::limits::Limits;
-use crate::list::List;
+use crate::list::{LargeTable, List};
 
 const CACHED_VALUES: u64 = 1_000_000;
 /// By the memory that they take.
-const CELLS_PER_VALUE: usize = 4;
+const TABLE_BYTES_PER_VALUE: usize = 256;
 
 /// By the list's name and version.
 pub(crate) struct MemberCache(Cache<(String, Option<Seq>), Arc<Members>, ByValues>);
@@ -24,7 +24,8 @@ struct ByValues;
 
 impl<K> Weighter<K, Arc<Members>> for ByValues {
     fn weight(&self, _: &K, members: &Arc<Members>) -> u64 {
-        (members.keys.len() + members.indicators.len() + members.table.cell_count() / CELLS_PER_VALUE) as u64
+        (members.keys.len() + members.indicators.len() + members.table.memory_bytes() / TABLE_BYTES_PER_VALUE)
+            as u64
             + 100
     }
 }
@@ -37,8 +38,29 @@ impl Default for MemberCache {
 
 impl MemberCache {
     pub async fn get(&self, blobs: &Blobs, limits: &Limits, list: &List) -> Result<Arc<Members>> {
+        // Not only in reading: the cache may hold a larger list's table, which has no keys to compare with.
+        limits.check_for_a_query(&list.name, list.size())?;
+        self.get_or(list, read(blobs, limits, list)).await
+    }
+
+    /// Only its table.
+    pub async fn get_large(&self, blobs: &Blobs, limits: &Limits, list: &List) -> Result<Arc<Members>> {
+        let read = async {
+            Ok(Arc::new(Members {
+                table: LargeTable::read(blobs, limits, list).await?,
+                ..Members::default()
+            }))
+        };
+        self.get_or(list, read).await
+    }
+
+    async fn get_or(
+        &self,
+        list: &List,
+        read: impl Future<Output = Result<Arc<Members>>>,
+    ) -> Result<Arc<Members>> {
         let key = (list.name.clone(), list.version);
-        self.0.get_or_insert_async(&key, read(blobs, limits, list)).await.map_err(|it| it.in_list(&list.name))
+        self.0.get_or_insert_async(&key, read).await.map_err(|it| it.in_list(&list.name))
     }
 }
 

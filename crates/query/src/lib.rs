@@ -27,12 +27,13 @@ pub use aggregate::{
     Choice, CountedField, FieldCounts, LineCount, MEMORY_LIMIT, Partial, Readings, TooLarge, Unsettled,
     ValueCount, exact_field, project, project_exactly, project_field,
 };
+pub use aggregate::{Finish, Unfinished};
 pub use compute::{LineContext, Origin, TooMuchComputed};
 pub use expr::{Comparison, Expr, Leaf, LineStep, Relation, Test, TimeUnit, UrlPart};
 pub use formula::{Addition, Formula};
 pub use input::Input;
 pub use listed::{ListUse, Lists, Members};
-pub use lookup::{Lookup, LookupTable};
+pub use lookup::{ChunkPlace, Lookup, LookupTable, TableBuilder, UnreadChunk, rehearse};
 pub use matcher::{Computation, ComputationBuffers, Interner, InvalidRegex, Matcher, SharedLists};
 pub use matcher::{IndicatorMatcher, SweepBuffers};
 pub use parse::{MAX_NESTING, MAX_QUERY_BYTES, ParseError, hints, parse, parse_duration};

@@ -9,8 +9,8 @@ use spoor_records::FieldPath;
 use crate::lookup::Key;
 use crate::text::fold;
 use crate::{
-    Addition, Expr, FeedEntry, Leaf, LineStep, LookupTable, Pattern, Pipeline, Query, RowOperator, Target,
-    Test, refang,
+    Addition, Expr, FeedEntry, Leaf, LineStep, LookupTable, Pattern, Pipeline, Query, RowOperator,
+    TableBuilder, Target, Test, refang,
 };
 
 /// By name.
@@ -36,15 +36,13 @@ pub enum ListUse {
 
 impl Members {
     pub fn of_entries(entries: &[FeedEntry]) -> Self {
-        let keyed =
-            Vec::from_iter(entries.iter().filter(|it| it.is_key).map(|it| (&*it.row, tests_of_key(it))));
-        let mut seen = HashSet::default();
+        let (mut table, mut seen) = (TableBuilder::default(), HashSet::default());
+        entries.iter().for_each(|entry| table.add(entry));
+        let tests = Vec::from_iter(entries.iter().filter(|it| it.is_key).flat_map(tests_of_key));
         Self {
             indicators: entries.iter().filter(|it| it.is_indicator).map(|it| it.target.clone()).collect(),
-            keys: keyed.iter().flat_map(|(_, tests)| tests).filter(|it| seen.insert(*it)).cloned().collect(),
-            table: LookupTable::of(
-                keyed.iter().map(|(row, tests)| (*row, tests.iter().flat_map(keys_of).collect())),
-            ),
+            keys: tests.iter().filter(|it| seen.insert(*it)).cloned().collect(),
+            table: table.into_held(),
         }
     }
 
@@ -66,6 +64,15 @@ impl Members {
     }
 }
 
+impl TableBuilder {
+    /// Files its row under each spelling of its key.
+    pub fn add(&mut self, entry: &FeedEntry) {
+        if entry.is_key && entry.row.starts_with('{') {
+            self.add_row(&entry.row, tests_of_key(entry).iter().flat_map(keys_of));
+        }
+    }
+}
+
 /// A value may equal what the key stands for, or the text that was listed.
 fn tests_of_key(FeedEntry { text, target, .. }: &FeedEntry) -> Vec<Test> {
     let meant = match target {
@@ -83,7 +90,7 @@ fn tests_of_key(FeedEntry { text, target, .. }: &FeedEntry) -> Vec<Test> {
 
 fn keys_of(test: &Test) -> impl Iterator<Item = Key> {
     test.respelt().into_iter().chain([test.clone()]).filter_map(|test| match test {
-        Test::Network { network, .. } => Some(Key::Network(network.first(), network.prefix())),
+        Test::Network { network, .. } => Some(Key::Network(network)),
         Test::Mac { mac, .. } => Some(Key::Folded(fold(mac.digits()))),
         Test::Pattern(pattern) => Some(Key::Folded(fold(pattern.as_literal()?))),
         _ => None,

@@ -14,6 +14,7 @@ mod filters;
 mod job;
 mod job_sources;
 mod large_jobs;
+mod large_tables;
 mod lines;
 mod local_node;
 mod metrics;

@@ -10,7 +10,7 @@ use crate::entry::{Added, Entry, Second};
 use crate::error::{ListsError, Result};
 use crate::in_rules;
 use crate::limits::Limits;
-use crate::list::{List, next_version};
+use crate::list::{LargeTable, List, next_version};
 use crate::members;
 use crate::part::{Marks, Part, Roles};
 use crate::progress::Progress;
@@ -88,7 +88,10 @@ impl<'a> Draft<'a> {
     }
 
     /// None if someone else has changed the list meanwhile, and the update must start again.
-    pub async fn commit(self, brings: Brings) -> Result<Option<List>> {
+    pub async fn commit(mut self, brings: Brings) -> Result<Option<List>> {
+        let whole = List { parts: [&self.list.parts[..], &self.written].concat(), ..self.list.clone() };
+        self.limits.check_entries(whole.size().0)?;
+        self.list.large_table = LargeTable::write(self.blobs, self.limits, &whole).await?;
         let catalog = &self.blobs.catalog;
         loop {
             let (snapshot, mut list) = (catalog.latest(), self.list.clone());
@@ -140,7 +143,6 @@ impl<'a> Draft<'a> {
 }
 
 fn check_limits(limits: &Limits, list: &List, old: Option<&List>, others: &[List]) -> Result<()> {
-    limits.check_entries(list.size().0)?;
     if old.is_none() && others.len() >= limits.lists {
         return Err(ListsError::TooLarge(format!("there may be {} lists; remove one first", limits.lists)));
     }

@@ -1,6 +1,7 @@
 //! Lists on a real catalog, in memory.
 
 mod keys;
+mod large_tables;
 mod reading;
 mod updates;
 mod watching;

@@ -5,6 +5,7 @@ mod counted;
 mod delta;
 mod exact_json;
 mod field_summary;
+mod finish;
 mod first_last;
 mod groups;
 mod measures;
@@ -27,6 +28,7 @@ use self::cell::Cell;
 pub use self::counted::{FieldCounts, LineCount, ValueCount};
 pub use self::field_summary::CountedField;
 use self::field_summary::FieldSummary;
+pub use self::finish::{Finish, Unfinished};
 use self::groups::Groups;
 pub use self::readings::{Choice, Readings, exact_field};
 use self::sorted::SortedLines;
@@ -38,7 +40,7 @@ use crate::{Input, LineContext, Origin, Pipeline, TooMuchComputed};
 /// What one partial may take, unless [`Partial::with_limit`] says less.
 pub const MEMORY_LIMIT: usize = 512 << 20;
 
-type Rows = Box<dyn ExactSizeIterator<Item = Row> + Send>;
+type FinishedRows = Box<dyn ExactSizeIterator<Item = Row> + Send>;
 
 /// The partial that gave this is incomplete, and must be thrown away.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -160,22 +162,12 @@ impl Partial {
         self.check_size()
     }
 
-    /// The table, once every partial has been merged into this one.
-    pub fn finish(self) -> Result<Rows, TooLarge> {
-        self.finish_within(|_| true)
-    }
-
-    /// `hold` is told the bytes that later stages have in use, and may refuse them.
-    pub fn finish_within(self, mut hold: impl FnMut(usize) -> bool) -> Result<Rows, TooLarge> {
-        let (first, steps) = match self.state {
-            State::Groups(groups, steps) => (groups.into_table(&mut hold)?, steps),
-            State::Sorted(lines) => (lines.into_table(), Vec::new()),
-            State::Fields(fields, steps) => (fields.into_table(), steps),
-            State::Timeline(lines, steps) => (lines.into_table(), steps),
-        };
-        let Table { columns, rows } =
-            steps.into_iter().try_fold(first, |table, step| steps::apply(table, step, &mut hold))?;
-        Ok(Box::new(rows.into_iter().map(move |cells| to_row(&columns, &cells))))
+    /// The table, once every partial has been merged into this one. Its lookups must hold their rows.
+    pub fn finish(self) -> Result<FinishedRows, TooLarge> {
+        match Unfinished::from(self).advance(|_| true)? {
+            Finish::Done(rows) => Ok(rows),
+            Finish::Lacks(..) => unreachable!("only a search binds a table that stays in the store"),
+        }
     }
 
     fn check_size(&self) -> Result<(), TooLarge> {

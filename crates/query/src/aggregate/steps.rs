@@ -10,7 +10,10 @@ use super::row_reader::{self, RowReader};
 use super::{MEMORY_LIMIT, Table, TooLarge};
 use crate::compute::{self, Evaluator, Inputs, Room};
 use crate::formula::place_among;
-use crate::{Addition, Aggregate, Expr, Function, Input, Key, LineContext, Matcher, RowOperator, Test};
+use crate::{
+    Addition, Aggregate, Expr, Function, Input, Key, LineContext, Matcher, RowOperator, Test, UnreadChunk,
+    rehearse,
+};
 
 /// `hold` is asked for the bytes in use whenever they may have grown.
 pub(super) fn apply(
@@ -45,6 +48,21 @@ pub(super) fn apply(
         RowOperator::Aggregate(aggregate) => return regroup(table, aggregate, hold),
     }
     Ok(table)
+}
+
+/// The chunks of a stored table that the step needs.
+pub(super) fn lacking(Table { columns, rows }: &Table, step: &RowOperator) -> Vec<UnreadChunk> {
+    let lookup = match step {
+        RowOperator::Add(Addition::Lookup(lookup)) if lookup.stored_bytes() > 0 => lookup,
+        _ => return Vec::new(),
+    };
+    rehearse(|| {
+        for row in rows {
+            let row = (&columns[..], &row[..]);
+            let key = row.read(&lookup.key);
+            key.elements().iter().filter_map(compute::Value::text).for_each(|it| _ = lookup.rows_of(&it));
+        }
+    })
 }
 
 fn add_columns(

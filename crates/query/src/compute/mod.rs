@@ -106,13 +106,13 @@ pub(crate) fn text_regex(regex: &str) -> Result<Regex, String> {
 /// Each column's distinct cells, from the rows of each of the key's values. None once there is no room.
 fn looked_up(
     inputs: &impl Inputs,
-    Lookup { key, table, .. }: &Lookup,
+    lookup: &Lookup,
     columns: &[Option<usize>],
     room: &Room,
 ) -> Option<Values<'static>> {
     let mut rows = SmallVec::<[_; 2]>::new();
-    for value in inputs.read(key).elements().iter().filter_map(Value::text) {
-        let found = table.rows_of(&value);
+    for value in inputs.read(&lookup.key).elements().iter().filter_map(Value::text) {
+        let found = lookup.rows_of(&value);
         room.take(found.len() * size_of::<usize>())?;
         rows.extend(found);
     }

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use spoor_model::Timestamp;
-use spoor_query::{Indicator, Partial, Pipeline, Rejected, TooLarge, Unsettled};
+use spoor_query::{
+    Finish, Indicator, Partial, Pipeline, Rejected, TooLarge, Unfinished, UnreadChunk, Unsettled,
+};
 use tokio::time::Instant;
 
 use super::merge::Merge;
@@ -164,18 +166,28 @@ async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt
     let is_quick =
         total.table_bytes() < MOST_BYTES_OF_A_QUICK_TABLE && Readers::is_quick(&session.question.text);
     let (held, mut growth) = (total.found_bytes(), session.outlet.ticket.claim.another());
-    let finish = move || {
-        let hold = |bytes: usize| growth.hold(bytes.saturating_sub(held)).is_ok();
-        (total.partial.map(|partial| partial.finish_within(hold)).transpose(), growth)
-    };
-    let (rows, _held_until_sent) = match is_quick {
-        true => finish(),
-        false => {
-            tokio::task::spawn_blocking(finish).await.map_err(|error| Halt::Failed(error.to_string()))?
+    let (mut chunks, mut chunk_bytes) = (session.outlet.ticket.claim.another(), 0);
+    let Some(mut table) = total.partial.map(Unfinished::from) else { return Ok(()) };
+    let rows = loop {
+        let advance =
+            move || (table.advance(|bytes| growth.hold(bytes.saturating_sub(held)).is_ok()), growth);
+        let finish;
+        (finish, growth) = match is_quick {
+            true => advance(),
+            false => tokio::task::spawn_blocking(advance).await.map_err(failed)?,
+        };
+        match finish.map_err(failed)? {
+            Finish::Done(rows) => break rows,
+            Finish::Lacks(lacking, rest) => {
+                chunk_bytes += lacking.iter().map(UnreadChunk::memory_bytes).sum::<usize>();
+                chunks.hold(chunk_bytes).map_err(|OverBudget| failed(TooLarge::Budget))?;
+                let lists = session.local.config.lists.as_ref().expect("they have bound the lookup");
+                lists.read_chunks(lacking).await.map_err(failed)?;
+                table = rest;
+            }
         }
     };
-    let rows = rows.map_err(|error| Halt::Failed(error.to_string()))?;
-    for values in rows.into_iter().flatten() {
+    for values in rows {
         if Some(session.sent) == session.question.most_rows {
             session.coverage.note_limit(&session.gather.selection, Timestamp::MAX);
             break;
@@ -185,6 +197,10 @@ async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt
         session.sent += 1;
     }
     Ok(())
+}
+
+fn failed(error: impl ToString) -> Halt {
+    Halt::Failed(error.to_string())
 }
 
 async fn reports(session: &mut Session<'_>, indicators: &[Indicator]) -> Result<(), Halt> {

@@ -15,6 +15,7 @@ use super::recall::{Found, Known, Recall};
 use super::routes::{Routes, Target, report_damage};
 use crate::filters::Verdicts;
 use crate::job::Goal;
+use crate::large_tables::bytes_on_lines;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
 use crate::piece::{LOOKUP_WEIGHT, Load, Piece, Work, cut, probe_weight};
@@ -183,7 +184,8 @@ impl Gather {
                 job: selection.job.bytes.clone(),
                 sources: selection.job.sources.clone(),
                 large_job: selection.job.large.clone(),
-                compiled_bytes: question.goal.compiled_bytes(&selection.job.bytes),
+                compiled_bytes: question.goal.compiled_bytes(&selection.job.bytes)
+                    + bytes_on_lines(&question.filters),
                 principal: question.principal.as_str().into(),
                 lane: question.lane,
                 hedging: question.tuning.hedging,

@@ -19,6 +19,7 @@ use crate::job::{
     EncodedJob, Fields, Goal, Job, JobSource, LineGoal, fits_summaries, single_address, takes_unread,
 };
 use crate::job_sources::{AskedRange, JobSources, SourceList};
+use crate::large_tables;
 use crate::local_node::LocalNode;
 use crate::origins::Origins;
 use crate::piece::{LOOKUP_WEIGHT, probe_weight};
@@ -192,8 +193,11 @@ impl Question {
         let [_, files] = Origins::by_source_and_by_file(&query.origins);
         let uses_summaries =
             local.catalog.format() >= SIXTH && fits_summaries(&filters, &files, &query.pipeline);
-        let is_bulk =
-            must_scan && !uses_summaries || has_many_lookups || regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT;
+        large_tables::check(&filters, &query.pipeline)?;
+        // Only a process has its memory counted, and holds one job at a time.
+        let needs_process =
+            regex_bytes > MOST_REGEX_BYTES_OF_A_HUNT || large_tables::bytes_on_lines(&filters) > 0;
+        let is_bulk = must_scan && !uses_summaries || has_many_lookups || needs_process;
         let question = Self {
             text: request.query,
             origins: query.origins.clone(),

@@ -46,8 +46,7 @@ impl Searcher {
             if list.version > Some(first_page) {
                 return Err(SearchError::CursorExpired);
             }
-            let members = lists.members(&list).await?;
-            members.check(&name, &usage).map_err(SearchError::Invalid)?;
+            let members = lists.members_for_a_search(&list, &usage).await?;
             request.lists.insert(name, members);
         }
         request.snapshot = Some(snapshot);

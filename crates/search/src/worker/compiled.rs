@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -19,6 +20,8 @@ pub struct Compiled {
     pub job: Job,
     /// Of all its slices in this process, which share a cap on hedges and a place in the line for the store.
     pub counters: Arc<ReadCounters>,
+    /// Of the blocks that were gone through to learn which chunks their lookups need.
+    pub rehearsed_bytes: AtomicUsize,
     plans: OnceLock<Vec<Plan>>,
     scans: OnceLock<Result<Vec<Scan>, String>>,
     indicator_matcher: OnceLock<IndicatorMatcher>,
@@ -66,6 +69,7 @@ impl Compiled {
             encoded,
             job,
             counters: ReadCounters::of_a_hunt(),
+            rehearsed_bytes: AtomicUsize::new(0),
             plans: OnceLock::new(),
             scans: OnceLock::new(),
             indicator_matcher: OnceLock::new(),

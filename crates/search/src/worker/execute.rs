@@ -1,7 +1,6 @@
 //! Does the pieces of one slice, many store requests at a time, on one thread. A block is fetched as soon as
 //! its own lookup ends, so no request waits for the slowest of another piece.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -10,13 +9,14 @@ use std::task::Poll;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, poll};
 use spoor_query::MEMORY_LIMIT;
-use spoor_records::{BlockReader, ReadError};
+use spoor_records::ReadError;
 use spoor_segment::SegmentError;
 
+use super::chunks;
 use super::compiled::Compiled;
 use super::fetch::{Batch, Fetched, batches};
 use super::lookup::Lookup;
-use super::sift::{Buffers, Sifter};
+use super::sift::{BLOCK_READER, Buffers, Sifter};
 use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, USUAL_TABLE_BYTES};
 use crate::piece::{FEW_BLOCKS, MOST_FAILURES, Piece, Work};
@@ -35,11 +35,6 @@ const BLOCKS_READ_PER_PROBE: usize = 8;
 /// So much text, about a millisecond's work, is sifted between two looks at the connections.
 const BYTES_PER_TURN: u64 = 512 << 10;
 const BLOCKS_PER_TURN: u64 = 16;
-
-thread_local! {
-    /// Slices that take turns on a thread inflate into one buffer, which so stays in the processor's cache.
-    static BLOCK_READER: RefCell<BlockReader> = RefCell::default();
-}
 
 pub struct Execution<'a> {
     compiled: &'a Compiled,
@@ -144,6 +139,7 @@ impl<'a> Execution<'a> {
         // Replies are all taken in before any block is sifted. The requests that follow from them then leave sooner,
         // and each kind of work finds its code in the cache.
         let mut fetched: VecDeque<(_, Arc<Batch>, _)> = VecDeque::new();
+        let mut ended_meanwhile = VecDeque::new();
         while !self.is_full() {
             while under_way.len() < at_once
                 && let Some((errand, number)) = self.waiting.pop_front().zip(numbers.next())
@@ -151,8 +147,11 @@ impl<'a> Execution<'a> {
                 under_way.insert(number, errand.clone());
                 running.push(async move { (number, errand.run(compiled, reads, task, allowance).await) });
             }
-            let next =
-                if fetched.is_empty() { Poll::Ready(running.next().await) } else { poll!(running.next()) };
+            let next = match ended_meanwhile.pop_front() {
+                None if fetched.is_empty() => Poll::Ready(running.next().await),
+                None => poll!(running.next()),
+                ended => Poll::Ready(ended),
+            };
             if let Poll::Ready(Some((number, brought))) = next {
                 if let (Some(times), Brought::Found(..)) = (&mut times, &brought) {
                     times.note_lookup();
@@ -170,7 +169,30 @@ impl<'a> Execution<'a> {
             } else {
                 let Some((number, batch, blocks)) = fetched.pop_front() else { break };
                 under_way.remove(&number);
-                self.sift(&batch, blocks).await?;
+                let mut read = Ok(());
+                if chunks::has_unread(compiled) {
+                    let mut reading = Box::pin(chunks::read_needed(
+                        compiled,
+                        &reads.index,
+                        &mut self.sifter,
+                        &batch,
+                        &blocks,
+                    ));
+                    // The errands go on, since they may hold the room in the window that a chunk waits for.
+                    read = loop {
+                        tokio::select! {
+                            biased;
+                            read = &mut reading => break read,
+                            Some(brought) = running.next() => ended_meanwhile.push_back(brought),
+                        }
+                    };
+                }
+                match read {
+                    Ok(()) => self.sift(&batch, blocks).await?,
+                    Err(cause) => {
+                        batch.pieces.iter().for_each(|it| fail(&mut self.outcome, it.clone(), cause.clone()))
+                    }
+                }
             }
             self.steps.fetch_add(1, Relaxed);
             if let Some(slot) = self.slot.as_mut().filter(|_| under_way.len() + self.waiting.len() < at_once)

@@ -2,6 +2,7 @@
 //! The `resident` does the same work within the node.
 
 mod busy;
+mod chunks;
 mod compiled;
 mod execute;
 mod fetch;

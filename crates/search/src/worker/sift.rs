@@ -1,11 +1,13 @@
 //! Finds what a job wants in one block.
 
+use std::cell::RefCell;
+
 use spoor_model::{BlockInfo, SegmentId, TimeRange, Timestamp};
 use spoor_query::{
-    Expr, Input, LineContext, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers, Unsettled,
-    project, project_exactly,
+    Expr, Input, LineContext, MEMORY_LIMIT, Origin, Partial, Pipeline, ScanBuffers, SweepBuffers,
+    UnreadChunk, Unsettled, project, project_exactly, rehearse,
 };
-use spoor_records::{Block, Parser, Record, is_asides, may_be_no_log, own_records};
+use spoor_records::{Block, BlockReader, Parser, Record, is_asides, may_be_no_log, own_records};
 
 use super::compiled::Compiled;
 use crate::job::{Fields, Goal, JobSource, LineGoal};
@@ -13,6 +15,11 @@ use crate::lines::{BlockLinesBuilder, HeldIndicators, all_fields};
 use crate::outcome::Outcome;
 use crate::piece::BlockRead;
 use crate::position::version_of;
+
+thread_local! {
+    /// Slices that take turns on a thread inflate into one buffer, which so stays in the processor's cache.
+    pub static BLOCK_READER: RefCell<BlockReader> = RefCell::default();
+}
 
 #[derive(Default)]
 pub struct Buffers {
@@ -112,6 +119,12 @@ impl<'a> Sifter<'a> {
                 Ok(())
             }
         }
+    }
+
+    /// The chunks of tables that sifting the block would lack. Sifting then meets any error again.
+    pub fn rehearse(&mut self, block: &Block<'_>, info: &BlockInfo) -> Vec<UnreadChunk> {
+        let Some(source) = self.compiled.job.sources.get(&info.file.source) else { return Vec::new() };
+        rehearse(|| _ = self.each_match(block, info, source, |_, _| Ok(())))
     }
 
     fn partial<'o>(&self, outcome: &'o mut Outcome, pipeline: &Pipeline) -> Result<&'o mut Partial, String> {

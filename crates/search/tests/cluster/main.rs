@@ -6,6 +6,7 @@ mod confined;
 mod faults;
 mod filters;
 mod gone_files;
+mod large_tables;
 mod lengthened;
 mod limits;
 mod logs;

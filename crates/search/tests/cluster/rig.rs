@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::Value;
 use spoor_catalog::{Catalog, Command, FileOutcome, Member, PublishedFile, RegisterChange, RegisterUpdate};
+use spoor_lists::{Limits, Lists};
 use spoor_model::*;
 use spoor_net::memory::Network;
 use spoor_net::{Frames, NodeAddress, Services, Transport};
@@ -50,6 +51,8 @@ pub struct Node {
     pub address: String,
     pub catalog: Catalog,
     pub searcher: Searcher,
+    /// Any of over 50 keys is a large table.
+    pub lists: Lists,
     /// Its catalog's way to the bucket.
     pub catalog_store: FaultyStore,
     /// Its slices' way to `Rig::faulty`.
@@ -248,9 +251,12 @@ impl Rig {
             let launcher = Arc::new(Tasks { store: worker_store.clone(), mishaps: mishaps.clone() });
             let calls = Arc::<Mutex<_>>::default();
             let transport = Arc::new(Tap(transport, calls.clone()));
-            let config = config(opener(worker_store.clone()));
+            let limits = Limits { entries_in_a_query: 50, chunk_bytes: 200, ..Limits::default() };
+            let lists = Lists::new(catalog.clone(), Arc::new(catalog_store.clone()), environment.clone());
+            let lists = lists.with_limits(limits);
+            let config = Config { lists: Some(lists.clone()), ..config(opener(worker_store.clone())) };
             let searcher = Searcher::start(catalog.clone(), transport, &services, "index", launcher, config);
-            Node { address, catalog, searcher, catalog_store, worker_store, calls }
+            Node { address, catalog, searcher, lists, catalog_store, worker_store, calls }
         };
         let mut started = vec![start(0).await];
         started.extend(join_all((1..nodes).map(start)).await);
