@@ -11,8 +11,8 @@ use super::{MEMORY_LIMIT, Table, TooLarge};
 use crate::compute::{self, Evaluator, Inputs, Room};
 use crate::formula::place_among;
 use crate::{
-    Addition, Aggregate, Expr, Function, Input, Key, LineContext, Matcher, RowOperator, Test, UnreadChunk,
-    rehearse,
+    Addition, Aggregate, Expr, Function, Input, Key, Leaf, LineContext, Matcher, RowOperator, Test,
+    UnreadChunk, rehearse,
 };
 
 /// `hold` is asked for the bytes in use whenever they may have grown.
@@ -157,6 +157,10 @@ impl Table {
         match condition {
             Expr::And(terms) | Expr::Or(terms) => terms.iter_mut().for_each(|term| self.bind(term)),
             Expr::Not(inner) => self.bind(inner),
+            // Every row has every column. Null is how it lacks a field.
+            Expr::Leaf(Leaf { field: Some(name), test: Test::Exists }) => {
+                *condition = Expr::field(self.path_of(name.as_str()), Test::Null).negated()
+            }
             Expr::Leaf(leaf) => {
                 let column = leaf.field.as_ref().map(|name| self.path_of(name.as_str()));
                 leaf.field = Some(column.unwrap_or_else(|| row_reader::ALL.into()));

@@ -81,6 +81,7 @@ fn counts() {
         LINES,
         json!([{ "tags": "x", "count": 2 }, { "tags": "y", "count": 1 }]),
     );
+    check("| count by user | where NOT user=*", LINES, json!([{ "user": null, "count": 1 }]));
     check("| count by user | where count > 1 | fields user", LINES, json!([{ "user": "ann" }]));
     check("| count by user, port | count", LINES, json!([{ "count": 4 }]));
     let hour = |hour, count| json!({ "time": format!("2026-03-01T{hour}:00:00Z"), "count": count });
