@@ -87,6 +87,9 @@ Feeds are now read by the sweep's reader, which accounts for every cell. Again w
 Reading takes 40 µs a row, nearly three quarters of it in the sweep's reader, where no function has more than 7%. So a whole feed of this size is live only after about a minute on four cores.
 Rows that have not changed could be known by a hash of their text and skipped; that was not tried.
 
+A later profile by callers found nothing cheap. Cells take 59%, trying rows as headers 10% and writing them as JSON 6%; comparing with the old list takes 3%.
+With `--column indicator`, which leaves four of five cells unread, a million rows took 29 s of CPU in place of 40. Only skipping unchanged rows could reach 10 s, and what a row gives depends on the rows around it.
+
 A hunt of 98,800 networks in 231 MB of flow logs took 7 s of CPU, and `list()` 4. Its 13,129 alerts stood for exactly the 16,293 matches that a sweep counts.
 
 With 300,000 entries a node stayed at 240 MB after the add, and at 96 with `MIMALLOC_PURGE_DELAY=0`. So a large update now has threads of its own, and ends by asking the allocator to give memory back.
@@ -108,6 +111,11 @@ At first every form used all of a list's entries. `user in list(staff)` then exc
 Now a row has indicators, which are looked for anywhere, and one key, which a field must equal. [One table](../docs/internals/lists.md#what-each-form-matches) says which form uses which.
 
 An entry used to carry its whole row, so one wide row with many indicators took memory by their product. A row is now cut to what its entries can afford.
+
+## Title rows
+
+Lines above a header that fill only their first cells were once passed over by their shape. But `Staff list,` above `user,site` has the shape of `user name,` above `ann,left`, and `Staff` that of a row with no second cell,
+so real rows were lost in silence. No shape can tell them apart. Now only a title that `--column` names does; otherwise the header may become one key too many.
 
 ## Checks
 

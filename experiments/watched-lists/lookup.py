@@ -86,7 +86,9 @@ def search(node: Node, query: str) -> Counter[tuple[object, ...]]:
     events = [json.loads(it) for it in node.run("search", query, "--output=jsonl").splitlines()]
     seconds, stats = time.monotonic() - began, events[-1]["stats"]
     assert events[-1]["status"] == "complete", events[-1]
-    spent = f"{stats['worker_cpu_seconds']:.2f} CPU s and {stats['index_bytes'] / 1e6:.1f} MB of index in workers"
+    spent = (
+        f"{stats['worker_cpu_seconds']:.2f} CPU s and {stats['index_bytes'] / 1e6:.1f} MB of index in workers"
+    )
     print(f"{seconds:.2f} s, {spent}, which hold {sorted(workers_megabytes(node))} MB: {query}", flush=True)
     return Counter(tuple(it["values"].values()) for it in events if "values" in it)
 
@@ -102,7 +104,10 @@ def check(node: Node, database: duckdb.DuckDBPyConnection) -> None:
             "SELECT ip, count(*), any_value(city) FROM joined WHERE user = 'user77x' GROUP BY ip",
         ),
         (f"* | {lookup} country | count by country", by_country),
-        (f"* | {lookup} country, city, asn | fields ip, country, city, asn", "SELECT ip, country, city, asn FROM joined"),
+        (
+            f"* | {lookup} country, city, asn | fields ip, country, city, asn",
+            "SELECT ip, country, city, asn FROM joined",
+        ),
         (
             f"bytes<20000 | stats count as n by ip | {lookup} country | stats sum(n) by country",
             "SELECT country, count(*) FROM joined WHERE bytes < 20000 GROUP BY ALL",
@@ -124,7 +129,8 @@ def check_while_replaced(node: Node, folder: Path) -> None:
         while adding.is_alive():
             answers.append(search(node, query))
     old, new = answers[0], search(node, query)
-    assert new == Counter(({"AA": "ZZ", "BB": "YY"}.get(country, country), count) for country, count in old)
+    renamed: dict[object, object] = {"AA": "ZZ", "BB": "YY"}
+    assert new == Counter((renamed.get(country, country), count) for country, count in old)
     assert old != new and all(it in (old, new) for it in answers)
 
 
