@@ -7,7 +7,7 @@ process also fetched its own credentials, so one query on 5,000 workers would as
 
 | Option | Verdict |
 |---|---|
-| AWS's SDK (`aws-config`) | Knows SSO too, but brings a second HTTP stack and dozens of crates, and still fetches in each process. Not built |
+| AWS's SDK (`aws-config`) | Knows SSO too, but adds 24 crates and 7 MB to replace about 300 lines. See [aws-config](aws-config.md) |
 | Keys in each worker's environment | They expire while the worker runs, a worker serves many sources, and others can read `/proc` |
 | Keys in each job | They would cross the network and sit in job caches |
 | **A worker asks its node, over a socket pair that is its stdout** | Chosen. It costs a descriptor and one local round trip, and search's protocol does not know of it |
