@@ -820,3 +820,24 @@ G was answered by narrowing the manual, from "before any of its bytes were fetch
 unless the upload had overwritten another and was fetched 2 s before it grew. Those were not seen again.
 
 Tampering was caught in all 12 new changes about routing and triage, and in the five of `--expired` after the mend of U. The one that mutes groups needs a history with muted alerts, and was missed in 120402. Nobody else has read the changes of these two sections.
+
+## For 0.5.0
+
+Each run had a new seed and was made once, on 32 cores at a load of 80 to 300. The judge is that of `generations.patch`, unchanged.
+
+| Commit | Run | Seed | Checks | Violations |
+|---|---|--:|--:|---|
+| 70ee6e29 | kills, with directories, routers, sign-on and triage | 140100 | 178,834 | None |
+| 70ee6e29 | stops, with directories, sign-on and triage | 140101 | 179,123 | None |
+| 70ee6e29 | store, with routers | 140102 | 156,610 | None |
+| 70ee6e29 | peers, with routers | 140103 | 190,634 | None |
+| 70ee6e29 | hangs, with directories | 140104 | 168,100 | None |
+| 70ee6e29 | `scripts/check-upgrade` from the real 0.4.0, calm and under faults | 140150 | | None |
+| 70ee6e29 | `schedules.py`, before it had first sightings | 140160 to 140162 | | None |
+| f42f4b2b | `schedules.py` | 140163 | | None |
+
+A load of 150 s reaches only three to five faults of each plan but `kills`. So `hangs` never had a follower's reads of the index hang, which is where D appeared.
+In the upgrade, the slowest 1% of alerts took over a minute outside the webhook's outages. No limit applies to that, and it was not traced.
+
+`schedules.py` is new, since scheduled rules had been in no fault check with real processes. A period that finds nothing leaves no trace, so one of its rules counts lines, and has a row in every period.
+In the first run 63% of the periods had just one right answer, and the others two to four, because of late files.
