@@ -834,7 +834,7 @@ Each run had a new seed and was made once, on 32 cores at a load of 80 to 300. T
 | 70ee6e29 | hangs, with directories | 140104 | 168,100 | None |
 | 70ee6e29 | `scripts/check-upgrade` from the real 0.4.0, calm and under faults | 140150 | | None |
 | 70ee6e29 | `schedules.py`, before it had first sightings | 140160 to 140162 | | None |
-| f42f4b2b | `schedules.py` | 140163 | | None |
+| f42f4b2b | `schedules.py` | 140163, 140164 | | None |
 
 A load of 150 s reaches only three to five faults of each plan but `kills`. So `hangs` never had a follower's reads of the index hang, which is where D appeared.
 In the upgrade, the slowest 1% of alerts took over a minute outside the webhook's outages. No limit applies to that, and it was not traced.
