@@ -92,6 +92,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [views-of-the-catalog](views-of-the-catalog.md) | What a handler may see of the catalog |
 | [other-clouds](other-clouds.md), [append-blobs](append-blobs.md) | Azure and Google Cloud, with one way for all requests; blobs that grow |
 | [accounts](accounts.md) | Roles, regions and endpoints for each source |
+| [aws-config](aws-config.md) | What AWS's crate for credentials would cost and replace, and why ours stay |
 
 | Search | |
 |---|---|
@@ -154,6 +155,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
 | [watched-lists](watched-lists.md) | One alert for each line and indicator, between indexing and hunts; 5 million entries |
 | [scheduled-rules](scheduled-rules.md) | One verdict for each period, and what a partial answer raises |
+| [first-sightings](first-sightings.md) | The index as the baseline, and what is first by the order of commits |
+| [large-tables](large-tables.md) | `lookup` in millions of rows: sorted chunks, and rehearsing a block |
 | [slowest-alerts](slowest-alerts.md) | Late files, a network that is slow for all, and slow nodes |
 | [landing-under-faults](landing-under-faults.md) | Where an alert's time goes under each fault, and after an outage |
 

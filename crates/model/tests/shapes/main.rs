@@ -5,7 +5,8 @@
 //! `changes/` list how today's source may differ from it. Bytes that no type describes are fixed by the tests named
 //! `released_bytes`.
 //!
-//! At a release, `SPOOR_RECORD_SHAPES=$PWD/crates cargo test -p spoor-model --test shapes` writes the record anew. Then empty `changes/`.
+//! At a release, `SPOOR_RECORD_SHAPES=$PWD/crates cargo test -p spoor-model --test shapes` writes the record anew. Then delete
+//! all in `changes/` but the lines of types that go by name.
 
 mod source;
 
