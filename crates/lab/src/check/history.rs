@@ -53,6 +53,11 @@ pub enum Event {
     },
     /// It was asked for, or an upgrade will cause it. Matches may now be found in files that landed before their rule.
     Reindexing,
+    /// The whole call that asked for it. One that failed may still take effect later.
+    OrderedReindexing {
+        source: String,
+        acknowledged: bool,
+    },
     /// The last node of the old release has been replaced.
     Upgraded,
     /// A shorter retention of the expiring source was sent. Until the run ends, it puts the bound in this range.
@@ -88,6 +93,15 @@ pub enum Event {
     Delivered {
         ids: Vec<String>,
         alerts: Vec<Alert>,
+    },
+    /// One that it acknowledged, but that lacked the logs' text. That is no delivery.
+    SentWithoutText {
+        ids: Vec<String>,
+        alerts: Vec<Alert>,
+    },
+    /// A whole one that it answered as a firewall might.
+    Rejected {
+        ids: Vec<String>,
     },
     ReceiverDown,
     /// It did not say that it was ready, so a load balancer would have passed it over.
@@ -206,6 +220,9 @@ pub struct Page {
     /// Those of the lines of which it says that it cannot tell.
     #[serde(default)]
     pub gone_unknown: Vec<usize>,
+    /// Each time that its job had ended and was then running: from the call that said the one to the answer that said the other.
+    #[serde(default)]
+    pub restarts: Vec<Range<Seconds>>,
     pub counts: Vec<Count>,
     pub summary: Option<Summary>,
     /// Why there is no summary.

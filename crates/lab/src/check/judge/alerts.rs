@@ -20,6 +20,7 @@ pub fn judge(world: &World, history: &[Entry], verdict: &mut Verdict) {
     let delivered: HashSet<&str> = history.iter().flat_map(delivered_ids).collect();
     let mut heard_of = delivered.clone();
     heard_of.extend(history.iter().flat_map(alerts_of).map(|alert| alert.id.as_str()));
+    heard_of.extend(check_messages_without_text(history, verdict));
     let owed = owed_matches(world, history);
     check_urgency(world, history, &owed, verdict);
     for entry in history.iter().filter(|entry| entry.start > world.settled) {
@@ -58,6 +59,31 @@ pub fn alerts_of(entry: &Entry) -> &[Alert] {
 pub fn delivered_ids(entry: &Entry) -> impl Iterator<Item = &str> {
     let ids = if let Event::Delivered { ids, .. } = &entry.event { &ids[..] } else { &[] };
     ids.iter().map(String::as_str)
+}
+
+/// Only alerts that were rejected whole may go without their text, and they stay the same otherwise. Gives their IDs.
+fn check_messages_without_text<'a>(history: &'a [Entry], verdict: &mut Verdict) -> Vec<&'a str> {
+    let rest_of = |alert: &'a Alert| (&alert.id, &alert.rule, alert.record, alert.historical);
+    let whole: HashSet<_> = history.iter().flat_map(alerts_of).map(rest_of).collect();
+    let (mut rejected, mut sent) = (HashSet::new(), Vec::new());
+    for entry in history {
+        match &entry.event {
+            Event::Rejected { ids } => rejected.extend(ids),
+            Event::SentWithoutText { ids, alerts } => {
+                if let Some(id) = ids.iter().find(|id| !rejected.contains(id)) {
+                    let what = format!("alert {id} lacked its text, though it had not been rejected");
+                    verdict.accuse(Promise::AlertsDelivered, entry.end, what);
+                }
+                for alert in alerts.iter().filter(|alert| !whole.contains(&rest_of(alert))) {
+                    let what = format!("no whole alert is like this one: {alert:?}");
+                    verdict.accuse(Promise::OneAlertPerMatch, entry.end, what);
+                }
+                sent.extend(ids.iter().map(String::as_str));
+            }
+            _ => {}
+        }
+    }
+    sent
 }
 
 /// IDs and matches must pair one to one, over every listing and notification of the run.

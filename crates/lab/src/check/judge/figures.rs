@@ -38,6 +38,7 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
             Event::Fault { .. } => add("faults of nodes, network and store", 1),
             Event::IndexDamaged { .. } => add("segment objects damaged", 1),
             Event::RetentionSet { .. } => add("times that retention was shortened", 1),
+            Event::SentWithoutText { .. } => add("messages without the logs' text", 1),
             Event::ReceiverDown => add("outages of the webhook", 1),
             Event::Settled => {
                 add("seconds of load", entry.start as usize);
@@ -55,6 +56,7 @@ pub fn count(world: &World, history: &[Entry], verdict: &mut Verdict) {
                     add("lines returned for needles", pages.iter().map(|page| page.lines.len()).sum());
                 }
                 add("calls for context", usize::from(question.around.is_some()));
+                add("jobs run again", pages[0].restarts.len());
                 add("pages by cursor", pages.len() - 1);
                 for page in pages {
                     add(&format!("answers: {}", outcome(page)), 1);

@@ -4,6 +4,7 @@ mod alerts;
 mod answers;
 mod figures;
 mod file;
+mod jobs;
 mod lag;
 mod retention;
 mod routing;
@@ -107,6 +108,7 @@ pub fn judge(history: &[Entry]) -> Verdict {
     verdict
         .figures
         .push(("pairs with and without routers that had to be equal".into(), compared.to_string()));
+    jobs::judge(history, &mut verdict);
     alerts::judge(&world, history, &mut verdict);
     history.iter().for_each(|entry| check_bookkeeping(&world, entry, &mut verdict));
     figures::count(&world, history, &mut verdict);

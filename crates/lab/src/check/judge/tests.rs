@@ -548,8 +548,7 @@ fn lag_must_cover_a_file_that_is_still_missing() {
     );
 }
 
-#[test]
-fn each_match_has_one_alert_and_it_is_delivered() {
+fn alerts_of_the_first_rule() -> Vec<Alert> {
     let matches = GROWN.lines().zip(1..).filter(|(line, _)| line.tag == Some(0));
     let alert = |(line, record): (crate::check::logs::Line, u32)| Alert {
         id: format!("id{record}"),
@@ -560,7 +559,12 @@ fn each_match_has_one_alert_and_it_is_delivered() {
         historical: false,
         cursor: None,
     };
-    let all: Vec<_> = matches.map(alert).collect();
+    matches.map(alert).collect()
+}
+
+#[test]
+fn each_match_has_one_alert_and_it_is_delivered() {
+    let all = alerts_of_the_first_rule();
     let with = |recorded: &[Alert], delivered: &[Alert]| {
         let ids = delivered.iter().map(|alert| alert.id.clone()).collect();
         broken([
@@ -575,6 +579,58 @@ fn each_match_has_one_alert_and_it_is_delivered() {
     assert_eq!(with(&all[1..], &all[1..]), [Promise::OneAlertPerMatch]);
     assert_eq!(with(&repeated, &all), [Promise::OneAlertPerMatch]);
     assert_eq!(with(&renamed, &renamed), [Promise::OneAlertPerMatch]);
+}
+
+#[test]
+fn only_recorded_alerts_that_were_rejected_may_lack_their_text_and_the_whole_must_follow() {
+    let all = alerts_of_the_first_rule();
+    let ids = |alerts: &[Alert]| Vec::from_iter(alerts.iter().map(|alert| alert.id.clone()));
+    let bare = |alerts: &[Alert]| {
+        Vec::from_iter(alerts.iter().map(|it| Alert {
+            file: String::new(),
+            raw: String::new(),
+            ..it.clone()
+        }))
+    };
+    let with = |rejected_at, rejected: &[Alert], named: &[Alert], shown: &[Alert], delivered: &[Alert]| {
+        broken([
+            at(rejected_at, Event::Rejected { ids: ids(rejected) }),
+            at(33.0, Event::SentWithoutText { ids: ids(named), alerts: bare(shown) }),
+            at(35.0, Event::Delivered { ids: ids(delivered), alerts: delivered.to_vec() }),
+            at(45.0, Event::Alerts { node: 0, alerts: all.clone() }),
+        ])
+    };
+    assert_eq!(with(32.0, &all, &all, &all, &all), []);
+    assert_eq!(with(34.0, &all, &all, &all, &all), [Promise::AlertsDelivered]);
+    assert_eq!(with(32.0, &all[1..], &all, &all, &all), [Promise::AlertsDelivered]);
+    assert_eq!(with(32.0, &all, &all, &all, &all[1..]), [Promise::AlertsDelivered]);
+    let unknown = [Alert { id: "other".into(), ..all[0].clone() }];
+    assert_eq!(with(32.0, &unknown, &unknown, &[], &all), [Promise::OneAlertPerMatch]);
+    let changed = [Alert { record: 0, ..all[0].clone() }];
+    assert_eq!(with(32.0, &all, &all, &changed, &all), [Promise::OneAlertPerMatch]);
+}
+
+#[test]
+fn a_job_that_has_ended_runs_again_only_once_for_each_order_in_between() {
+    let with = |restarts: &[Seconds], orders: &[(Seconds, &str, bool)]| {
+        let mut asked = answer(35.0, lines_of(GROWN), |_| {});
+        let Event::Asked { question, pages } = &mut asked.event else { unreachable!() };
+        (question.detached, question.source, pages[0].end) = (true, Some("s".into()), 39.0);
+        pages[0].restarts = restarts.iter().map(|&start| start..start + 0.2).collect();
+        let orders = orders.iter().map(|&(start, source, acknowledged)| {
+            at(start, Event::OrderedReindexing { source: source.into(), acknowledged })
+        });
+        broken(orders.chain([asked]))
+    };
+    for order in [(35.6, "s", true), (36.1, "s", true), (31.0, "s", false)] {
+        assert_eq!(with(&[36.0], &[order]), []);
+    }
+    for order in [(35.4, "s", true), (36.3, "s", true), (36.3, "s", false), (36.0, "other", true)] {
+        assert_eq!(with(&[36.0], &[order]), [Promise::Converges]);
+    }
+    assert_eq!(with(&[36.0], &[]), [Promise::Converges]);
+    assert_eq!(with(&[36.0, 37.0], &[(31.0, "s", false)]), [Promise::Converges]);
+    assert_eq!(with(&[36.0, 37.0], &[(31.0, "s", false), (36.0, "s", true)]), []);
 }
 
 #[test]

@@ -133,11 +133,18 @@ impl Api {
     }
 
     /// Asks a node that knows the job to have ended. One that never ends is asked for too, and that refusal is judged.
-    async fn result_of(&self, job: &str, node: &mut usize) -> reqwest::Result<reqwest::Response> {
+    async fn result_of(
+        &self,
+        job: &str,
+        node: &mut usize,
+        page: &mut Page,
+        clock: &Recorder,
+    ) -> reqwest::Result<reqwest::Response> {
         let deadline = Instant::now() + 2 * TIMEOUT;
         loop {
             sleep(JOB_POLL_INTERVAL).await;
             *node = (*node + 1) % self.nodes();
+            let polled = clock.now();
             let seen = timeout(JOB_POLL_PATIENCE, self.list::<Value>(*node, job)).await;
             let is_late = Instant::now() >= deadline;
             if is_late || matches!(seen, Ok(Ok(seen)) if seen.iter().any(|it| it["state"] != "running")) {
@@ -146,6 +153,7 @@ impl Api {
                 if is_late || response.status() != reqwest::StatusCode::CONFLICT {
                     return Ok(response);
                 }
+                page.restarts.push(polled..clock.now());
             }
         }
     }
@@ -163,7 +171,7 @@ impl Api {
         let received = async {
             let mut response = if question.detached && cursor.is_none() {
                 let (node, path) = job.insert((node, self.detach(node, &asked).await?));
-                self.result_of(path, node).await?
+                self.result_of(path, node, &mut page, clock).await?
             } else {
                 self.request(node, Method::POST, call).json(&asked).send().await?
             };

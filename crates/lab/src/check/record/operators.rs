@@ -43,10 +43,11 @@ impl Session {
             }
         });
         let reindexing = self.keep_calling(0.2, fork(&mut seeds), |session, mut random| async move {
-            let call =
-                format!("sources/{}/reindex", logs::SOURCES[random.random_range(0..logs::SOURCES.len())]);
-            session.recorder.record(session.recorder.now(), Event::Reindexing);
-            let _ = session.api.send(session.any_node(&mut random), Method::POST, &call, &json!({})).await;
+            let source = logs::SOURCES[random.random_range(0..logs::SOURCES.len())].to_string();
+            let (start, call) = (session.recorder.now(), format!("sources/{source}/reindex"));
+            session.recorder.record(start, Event::Reindexing);
+            let sent = session.api.send(session.any_node(&mut random), Method::POST, &call, &json!({})).await;
+            session.recorder.record(start, Event::OrderedReindexing { source, acknowledged: sent.is_ok() });
         });
         let outages = self.suffer_outages(fork(&mut seeds));
         let rules = self.add_rules(seeds);

@@ -43,6 +43,19 @@ struct Data {
     alerts: Vec<Alert>,
 }
 
+impl Data {
+    fn has_text(&self) -> bool {
+        !self.alerts.first().is_some_and(|it| it.file.is_empty() && it.raw.is_empty())
+    }
+}
+
+impl Outage {
+    /// Whether a sender may blame what its message holds.
+    fn rejects(self) -> bool {
+        !matches!(self, Outage::Refuses(StatusCode::TOO_MANY_REQUESTS | StatusCode::NOT_FOUND))
+    }
+}
+
 impl Receiver {
     pub fn new(recorder: Arc<Recorder>, scope: Scope) -> Receiver {
         Receiver { outage: Mutex::default(), acknowledged: Mutex::default(), recorder, scope }
@@ -66,18 +79,28 @@ impl Receiver {
         let start = self.recorder.now();
         let body = request.into_body().collect().await?.to_bytes();
         let outage = *self.outage.lock();
+        let data = serde_json::from_slice::<Notification>(&body).map(|it| it.data);
+        if let Ok(data) = &data
+            && outage.is_some_and(Outage::rejects)
+            && data.has_text()
+        {
+            self.recorder.record(start, Event::Rejected { ids: data.ids.clone() });
+        }
         let status = match outage {
             Some(Outage::Refuses(status)) => status,
             Some(Outage::HangsUp) => bail!("an outage"),
             Some(Outage::NeverAnswers) => std::future::pending().await,
             None => {
-                let Data { rule, ids, mut alerts } = serde_json::from_slice::<Notification>(&body)?.data;
-                // Rejections make a sender try without the logs' text. That is no delivery, so the whole alerts must follow.
-                let has_no_text = alerts.first().is_some_and(|it| it.file.is_empty() && it.raw.is_empty());
-                if self.scope.owns(&rule) && !has_no_text {
+                let data = data?;
+                let (has_text, Data { rule, ids, mut alerts }) = (data.has_text(), data);
+                if self.scope.owns(&rule) {
                     alerts.iter_mut().for_each(|alert| self.scope.shorten(&mut alert.rule));
-                    self.recorder.record(start, Event::Delivered { ids: ids.clone(), alerts });
-                    self.acknowledged.lock().extend(ids);
+                    if has_text {
+                        self.recorder.record(start, Event::Delivered { ids: ids.clone(), alerts });
+                        self.acknowledged.lock().extend(ids);
+                    } else {
+                        self.recorder.record(start, Event::SentWithoutText { ids, alerts });
+                    }
                 }
                 StatusCode::OK
             }
