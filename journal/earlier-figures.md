@@ -204,3 +204,59 @@ From [one slice of a router](router.md#at-true-size) built at that density, and 
 | Routers' upkeep a day | 8,500 core-seconds, 1.8 TB read and 0.5 TB written |
 | The catalog's snapshot; a node's memory for it | 20 MB; 45 MB |
 | A hunt that finds nothing in ten years | About 150 requests |
+
+## On the way to 0.4.0
+
+### What it cost
+
+One node indexes 4 GB in 500 gzip files, and answers hunts at 30 ms a request. Each cell is the median of [three runs](cost-of-format-5.md#at-71061b1a), taken in turn on 32 vCPUs. Fixes after `71061b1a` are not in them.
+
+```
+spoor-lab bench --size 4GB --seed 58213 --only traffic
+```
+
+| | 0.4.0-dev | `71061b1a` |
+|---|--:|--:|
+| Stored, % of the logs | 4.44 | 7.14 |
+| Indexing, MB per CPU-second | 64.6 | 56.2 |
+| Peak memory while indexing, MB | 1,367 | 1,474 |
+| First-time hunts a second, by 128 analysts | 797 | 806 |
+| Their p50 and p99, ms | 152, 286 | 147, 294 |
+
+### The command line and the page
+
+Measured on 0.3.0, with the year above, by [experiments/clients](../experiments/clients/README.md). Each cell is the median of three to nine hunts for an address, in one run that ended at a load of 12.
+
+| Lines found | API, ms | Command line | The page shows the newest 200 | And their total |
+|--:|--:|--:|--:|--:|
+| 0 | 236 | 222 | 291 | 291 |
+| 20 | 361 | 411 | 428 | 428 |
+| 1,000 | 630 | 515 | 1,227 | 2,244 |
+| 10,000 | 1,442 | 1,506 | 738 | 1,343 |
+
+The newest 200 of 1,000 lines take the node longer than all of them do, and the page starts counting only after they have come.
+
+### ClickHouse
+
+ClickHouse 26.12 (chdb) beside 0.4.0-dev, on 8 GB with 30 ms a request. Each hunt is the first of a new process, for an address, newest first; Spoor's is audited.
+A cell is the median of three, and ClickHouse's is the better of two configurations. The load fell from 204 to 107 during the run, and Spoor went first.
+
+```
+spoor-lab compare --size 8GB --seed 20270108 --variety 2000 --clickhouse venv/bin/python --only hunts --repeats 3
+```
+
+| Lines found | Wait, ms: Spoor | ClickHouse | Ratio; target | CPU, ms: Spoor | ClickHouse | MB read: Spoor | ClickHouse |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0 | 105 | 86 | 1.2 | 5.5 | 24 | 0.013 | 18 |
+| 20 | 191 | 399 | 0.48; 0.5 | 22 | 132 | 1.2 | 30 |
+| 1,000 | 620 | 892 | 0.70; 0.5 | 805 | 1,282 | 56 | 946 |
+
+Do not count the target for 20 lines as met. At a load of about 14, the ratios of 0.3.0 were 1.3, 0.52 and 0.97.
+
+| One run | 0.4.0-dev | 0.3.0 | ClickHouse |
+|---|--:|--:|--:|
+| Indexing, MB per CPU-second | 77 | 105–108 | 28 |
+| Stored, % of the logs; ClickHouse's includes a copy | 4.3 | 4.3–4.5 | 26.5 |
+| The load | 202 | 26 | 26 |
+
+The load raises CPU times too, so this does not tell whether indexing has become slower.

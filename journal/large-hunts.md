@@ -2,7 +2,7 @@
 
 ## The problem
 
-Hunts of 1,000 and 10,000 lines set the p99, whose target is 0.7 s and whose floor is 0.35. On [twelve machines](where-time-goes.md#what-stands-in-the-way) the last machine ended 170 to 200 ms after the median one.
+Hunts of 1,000 and 10,000 lines set the p99, whose target is 0.7 s and whose floor is 0.35. On [twelve machines](where-time-goes.md#what-stood-in-the-way-then) the last machine ended 170 to 200 ms after the median one.
 We took that for uneven shares, and expected to gain most by stealing work. That was wrong.
 
 The same logs, joined with the samples of each node's threads, show who is last. These are the 484 slices of eight hunts of 10,000 lines, in one run.
@@ -84,3 +84,5 @@ Twice the slots took five nodes from 461 to 389 ms, at 3.7 CPU-seconds. We left 
 
 In simulation, hunts of 1,000 lines are at the wait that the store alone causes, and those of 10,000 are 70 ms above it on twelve nodes. On five they are bound by a line's CPU.
 Real hunts were slower than simulated ones by 70 to 100 ms before these changes: connections, the coordinator's merge and the answer's transfer are not in the model.
+
+[On twelve real machines](where-time-goes.md#at-de57923b), with both changes and others, 1,000 lines then took 380 to 400 ms and 10,000 took 560 to 620, against 440 to 480 and 640 to 760 before.

@@ -5,7 +5,7 @@
 After [stripes and a deputy](alerts-at-the-peak.md), the p99 from landing to delivery was 3.7 to 5.7 s on five nodes, against a target of 4, and 7 to 12 s on twelve machines, against 5.
 On 36 machines it was 5.5 s with only files landing. With hunts too, over 1% of the alerts waited for most of a minute. In simulation, a round trip of 0.9 s between all nodes made them take 10 to 27 s.
 
-**The targets stay missed, as far as we know.** Three causes were mended, and judged in simulation. None has been timed on real machines: the only one at hand had a load of 40 to 160.
+**The targets stay missed.** Three causes were mended, and judged in simulation. With all three, [twelve machines](where-time-goes.md#at-de57923b) had 5.8 to 8.0 s. None was timed there by itself.
 
 ## The profile
 

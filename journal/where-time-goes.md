@@ -74,6 +74,17 @@ Three runs of 2,040 hunts had a **p50 of 0.22, 0.26 and 0.25 s, and a p99 of 0.7
 
 At the median, hunts of up to 1,000 lines are within twice the limit, and the largest take 2.3 to 2.7 times it. The p99 is 2.2 to 4.4 times its limit.
 
+### What stood in the way then
+
+- **The p99 is no longer the largest hunts alone.** In the second and third run it is that of small hunts, whose first step, a read of each router and of the catalog's head, has a p90 of about 270 ms against 120.
+  Those objects cross a tunnel. The stand-in was then 5.9 and 6.5 ms late on average, against 4.3, and over 5 it is part of what is measured. Merges' share of the cores had risen from 9% to 13 or 14%.
+  We take the cause for merges' traffic on the shards' links, but did not trace it, and a real link may suffer from it too.
+- **A large hunt's threads still wait for a core for over a fifth of their time.** While it runs, indexing has 40% of the busy cores and the hunt 22%.
+- **The last machine ends 170 to 200 ms after the median one.** In two runs it was most often one of the two whose gateways also took the landing files. A slice cannot be split once it runs, so a slow machine's share is only ever done again whole.
+- **Each step waits for its slowest read.** Hunts of 1,000 lines wait for the store for 73% of their time, and [better hedges](priorities.md#hedges-are-not-what-is-left) would save about 45 ms.
+
+[The tail of large hunts](large-hunts.md) has what was done about the last three.
+
 ## The large estate
 
 [36 machines at their whole peak](large-estate.md#050), once writers kept their filters and reads of the head were bounded. This is one run's program, with 80 hunts a second and bursts of 500. The limits are the same, since they do not depend on the estate's size.
@@ -97,18 +108,42 @@ At the median, hunts of up to 1,000 lines are within twice the limit, and the la
 
 Here the machines are busy, with 2% of their cores idle, so only less work or more cores would help.
 
-## What stands in the way
-
-- **The p99 is no longer the largest hunts alone.** In the second and third run it is that of small hunts, whose first step, a read of each router and of the catalog's head, has a p90 of about 270 ms against 120.
-  Those objects cross a tunnel. The stand-in was then 5.9 and 6.5 ms late on average, against 4.3, and over 5 it is part of what is measured. Merges' share of the cores had risen from 9% to 13 or 14%.
-  We take the cause for merges' traffic on the shards' links, but did not trace it, and a real link may suffer from it too.
-- **A large hunt's threads still wait for a core for over a fifth of their time.** While it runs, indexing has 40% of the busy cores and the hunt 22%.
-- **The last machine ends 170 to 200 ms after the median one.** In two runs it was most often one of the two whose gateways also took the landing files. A slice cannot be split once it runs, so a slow machine's share is only ever done again whole.
-- **Each step waits for its slowest read.** Hunts of 1,000 lines wait for the store for 73% of their time, and [better hedges](priorities.md#hedges-are-not-what-is-left) would save about 45 ms.
-
-[The tail of large hunts](large-hunts.md) has what was done about the last three.
-
 ## The question for the release
 
 Large hunts now get cores from indexing and send their last reads twice, writers keep their filters, and slow nodes get files last. Only simulation has judged most of that, and five nodes on one machine have no uneven machines or links.
 Whether the p99 of hunts and of alerts has fallen at Harborline's whole peak takes the twelve machines again.
+
+## At de57923b
+
+The set-up was that of 1273847e, on other machines, with 16 shards for 14. So the gain is not all Spoor's, and no change was timed by itself. The store was 2.5 to 4.0 ms late, which makes all three runs sound.
+
+Three runs of 2,040 hunts had a **p50 of 0.19, 0.21 and 0.20 s, and a p99 of 0.64, 0.72 and 0.57 s**. Every answer was right. The first and the last:
+
+| Lines found | 0 | 20 | 1,000 | 10,000 | Last run: 20 | 10,000 |
+|---|--:|--:|--:|--:|--:|--:|
+| Hunts | 844 | 703 | 67 | 21 | 715 | 18 |
+| **The client's wait; its p99, or the slowest** | **135; 334** | **245; 651** | **396; 897** | **564; 967** | **254; 536** | **525; 904** |
+| The limit | 106 | 193 | 254 | 281 | 193 | 281 |
+| Routers answered | 58; 207 | 64; 264 | 89 | 97 | 66; 199 | 96 |
+| Pages and rows read: half of the machines, 90%, the last | 96; 297 | 190; 473 | 279, 318, 333 | 328, 376, 433 | 196; 459 | 325, 377, 426 |
+| Logs read and matched: the same | | 237; 641 | 321, 353, 374 | 373, 451, 501 | 242; 525 | 366, 444, 484 |
+| Answered and audited | 129; 328 | 238; 642 | 382 | 548 | 244; 525 | 492 |
+| Slices' time up to the 90%: computing | 2% | 5% | 13% | 43% | 5% | 42% |
+| Waiting for a core | 2% | 3% | 8% | 18% | 4% | 17% |
+| Waiting for the store | 73% | 81% | 73% | 33% | 80% | 33% |
+| Sending, or waiting for the snapshot | 22% | 10% | 5% | 7% | 10% | 6% |
+| Waiting for slots or a hedge; on disk | 0% | 1% | 0% | 0% | 0% | 2% |
+| Why the last slice was last: the store | | | 73% | 19% | | 11% |
+| Waiting for a core | | | 15% | 29% | | 39% |
+| More computing | | | 4% | 33% | | 33% |
+| A stall, slots, sending or a late start | | | 7% | 19% | | 17% |
+
+At the median every size is now within about twice its limit, and the p99 is 1.6 to 2.1 times its own.
+
+## What stands in the way
+
+- **The store's latency.** Small hunts wait for it for three quarters of their time, in four steps that follow each other. The audit's write outlasts an absent hunt by 25 ms. Only fewer steps, or a quicker store for routers and the audit log, would lower the median.
+- **[Indexing gives way](large-hunts.md#indexing-gives-way) less than simulated.** A large hunt's threads wait for a core for 17 to 18% of their time, against 22% before and under 10% expected. The last machine ends 120 to 130 ms after the median one, against 170 to 200.
+- **A line's CPU** is now the largest part of the largest hunts, and [its profile is flat](line-cost.md).
+- **Alerts** have a p99 of 5.8 to 8.0 s, against 6.8 to 11.9 before. The slowest 1% spend 3.7 s in indexing and 2.5 s in uploading through the tunnels. [Their floor](slowest-alerts.md#the-floor) is 3.7 s.
+- **Scans and sweeps** get only idle cores, and took 8 to 9 s and about 20 s.
