@@ -128,3 +128,11 @@ Letting the gap refuse the late commit would be simpler, and would throw away th
 The lag of a log that is rotated by number jumped to the source's age when indexing was behind. A renamed old generation is offered with its old date, and the listing bounds its age by the listing before.
 That bound was not in the offer. When a client asked for the pending files, the leader handed its offers back, and one that the discoverer no longer knew was aged by its date.
 The offer now carries the bounded time. `an_old_generation_that_is_renamed_again_while_it_waits_does_not_raise_the_lag_to_its_age` failed before. The four jumps of the promise check fit this path, but were not replayed.
+
+## A wait that ended before its gap
+
+`what_a_mapped_log_gained_under_one_version_is_owed_under_its_next_name` failed once on a starved machine, with no gap. A trace caught that in 3 of 576 histories, and each time the gap came a few seconds later.
+No line was lost, but the wait had ended early. The leader tells each new session of the offers that were stale. One that came back was entered as new, and took the place of the same file under its other name,
+so nothing was left of what the wait had listed. The wait's second listing hid that unless the offers came back twice.
+
+An old offer or note now keeps the time at which its file was entered, and a wait follows it to its other name. Ignoring such an offer would be shorter, but would change which note of the lines is owed.

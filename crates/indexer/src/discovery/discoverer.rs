@@ -560,7 +560,7 @@ impl Discoverer {
                 for task in tasks {
                     keys.push(task.key.clone());
                     // A newer version that is on its way replaces the old one just as well.
-                    if !self.pending.waits_since(&task.key, now) {
+                    if !self.pending.waits_under(&task.key, now) {
                         self.pending.add(task, Duration::ZERO, now);
                     } else if self.pending.has_as_new(&task) {
                         // That will find its version in the ledger, and index nothing.

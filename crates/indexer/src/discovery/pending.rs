@@ -165,6 +165,8 @@ pub(super) struct Pending {
     ousted: BTreeMap<VersionKey, Vanished>,
     heirs: Heirs,
     finished_heirs: Heirs,
+    /// Local files whose place an old offer or note of another name has taken, by the names that waiters know.
+    renamed: HashMap<Arc<str>, Task>,
     /// Local versions whose fate the note of their lines has decided. An offer may outlast that, and has no such note in format 5.
     settled: HashSet<VersionKey>,
     unoffered: BTreeSet<Arc<str>>,
@@ -412,7 +414,7 @@ impl Pending {
     fn keep_note_for(&self, task: &mut Task) {
         let key =
             self.heirs.key_of(task).filter(|_| task.glimpse.is_none() && task.version.etag.inode().is_some());
-        let before = key.and_then(|key| self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry)));
+        let before = key.and_then(|key| self.entry_at(key));
         if let Some(Entry { task: noted, .. }) =
             before.filter(|it| it.task.version.same_content(&task.version))
         {
@@ -493,11 +495,7 @@ impl Pending {
     pub fn inherit(&mut self, task: Task, age: Duration, now: Instant) -> bool {
         let (key, is_new) = (task.key.clone(), !self.has(&task.key));
         if is_new {
-            // Whoever waited for it still does. Not so if a listing brings it back, which may do that for ever.
-            let vanished = self.vanished.get(&key).map(|it| &it.entry).filter(|it| it.task.same_work(&task));
-            let entered = vanished.map_or(now, |it| it.entered);
-            self.add(task, age, now);
-            self.entries.entry(key.clone()).and_modify(|it| it.entered = entered);
+            self.take_back(task, age, now);
         } else if let Some(own) = self.entries.get_mut(&key).filter(|it| it.task.same_work(&task)) {
             own.task.glimpse = own.task.glimpse.take().or(task.glimpse);
         } else if !stands_for(&self.entries[&key].task, &task) {
@@ -508,6 +506,28 @@ impl Pending {
             entry.age = entry.age.or_older(Age::new(age, now), now);
         }
         is_new
+    }
+
+    /// For an old offer or note whose key has no entry. Whoever waited for its file still does, under whichever name. Not so if
+    /// a listing brings it back, which may do that for ever.
+    fn take_back(&mut self, task: Task, age: Duration, now: Instant) {
+        let key = task.key.clone();
+        let own = self.vanished.get(&key).map(|it| &it.entry).filter(|it| it.task.same_work(&task));
+        let twin = self.heir_of(&task);
+        let entered = own.into_iter().chain(twin).map(|it| it.entered).min().unwrap_or(now);
+        self.renamed.extend(twin.map(|it| (it.task.key.clone(), it.task.clone())));
+        self.add(task, age, now);
+        self.entries.entry(key).and_modify(|it| it.entered = entered);
+    }
+
+    /// What waits in the place of a local version.
+    fn heir_of(&self, task: &Task) -> Option<&Entry> {
+        let key = self.heirs.key_of(task).filter(|_| task.version.etag.inode().is_some())?;
+        self.entry_at(key).filter(|it| it.is_waiting())
+    }
+
+    fn entry_at(&self, key: &str) -> Option<&Entry> {
+        self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry))
     }
 
     /// For a local file that has the lines of a lost one. Only a listing offers it. If the next has not found it, it is looked
@@ -654,7 +674,7 @@ impl Pending {
         let is_traceable = task.start.is_some() || task.version.etag.inode().is_none();
         let is_news = task.reason.redoes().is_none() && is_traceable && !self.has_left(&task);
         if outcome == Outcome::Stale && is_news && !self.entries.contains_key(&task.key) {
-            self.add(task.clone(), Duration::ZERO, now);
+            self.take_back(task.clone(), Duration::ZERO, now);
         }
         if outcome == Outcome::Done && task.version.etag.inode().is_none() {
             self.note_read(&task, now);
@@ -714,6 +734,7 @@ impl Pending {
     }
 
     pub fn forget_old_finishes(&mut self, now: Instant) {
+        self.renamed.retain(|_, task| self.heirs.has(task));
         while let Some((at, key)) =
             self.finish_order.pop_front_if(|(at, _)| now - *at > REMEMBER_FINISHED_FOR)
         {
@@ -753,8 +774,15 @@ impl Pending {
         self.entries.keys().chain(self.all_vanished().map(|it| &it.task.key)).cloned().collect()
     }
 
+    /// Whether it holds up those who began to wait then.
     pub fn waits_since(&self, key: &str, since: Instant) -> bool {
-        let entry = self.entries.get(key).or(self.vanished.get(key).map(|it| &it.entry));
+        let heir = self.renamed.get(key).and_then(|task| self.heir_of(task));
+        heir.is_some_and(|it| it.entered <= since) || self.waits_under(key, since)
+    }
+
+    /// The same, if it still has that name.
+    pub fn waits_under(&self, key: &str, since: Instant) -> bool {
+        let entry = self.entry_at(key);
         // A successor that keeps changing must not hold anyone for ever.
         let is_due = |it: &&Vanished| !it.awaits_successor || !self.has(key);
         let ousted = self.ousted.range(versions_of(key)).map(|(_, it)| it).filter(is_due).map(|it| &it.entry);
@@ -844,6 +872,37 @@ mod tests {
         assert!(pending.drop_if_stale("a", now));
         pending.inherit(task, SECOND, now + SECOND);
         assert!(pending.waits_since("a", now));
+    }
+
+    #[test]
+    fn a_vanished_file_holds_its_waiters_under_whichever_name_it_comes_back() {
+        let named = |key| {
+            let mut task = Task { start: Some(Default::default()), ..example(1, key, 1, Reason::Fresh) };
+            task.version.etag = "\"1-1-1\"".into();
+            task
+        };
+        for names in [&["log"][..], &["log.1"], &["log", "log.1"], &["log.1", "log.2"], &["log.1", "log"]] {
+            for (is_offer, has_vanished) in [(true, true), (true, false), (false, true), (false, false)] {
+                let (mut pending, began) = (Pending::default(), Instant::now());
+                let (now, case) = (began + SECOND, format!("{names:?} {is_offer} {has_vanished}"));
+                pending.inherit(named("log"), SECOND, began);
+                if has_vanished {
+                    pending.drop_if_stale("log", began);
+                }
+                for name in names {
+                    match is_offer {
+                        true => pending.hear(named(name), Outcome::Stale, now),
+                        false => pending.inherit(named(name), SECOND, now),
+                    };
+                    assert!(pending.waits_since("log", began), "{case}");
+                }
+                pending.keys().iter().for_each(|key| _ = pending.drop_if_stale(key, now));
+                pending.forget_old_finishes(now);
+                assert!(pending.waits_since("log", began), "{case}");
+                pending.take_lost(Some(now + SECOND)).iter().for_each(|it| pending.recorded(it));
+                assert!(!pending.waits_since("log", began), "{case}");
+            }
+        }
     }
 
     #[test]
