@@ -260,3 +260,27 @@ Do not count the target for 20 lines as met. At a load of about 14, the ratios o
 | The load | 202 | 26 | 26 |
 
 The load raises CPU times too, so this does not tell whether indexing has become slower.
+
+## On the way to 0.5.0
+
+### Beside 0.4.0
+
+Five such nodes on one idle machine take their share of the files, and all of the searches. The builds ran in turn, with 2,040 hunts a run and every answer right.
+
+```
+spoor-lab peak year --size 16GB --seed 3305 --nodes 5 --node-cores 0-19 --store-cores 20-27 --rules SIGMA --seconds 160
+```
+
+| Seconds | 0.4.0 | `1273847e` | Target |
+|---|--:|--:|--:|
+| All hunts: p50 | 0.37, 0.36, 0.36 | 0.18, 0.18, 0.17 | 0.18 |
+| The same: p99 | 2.27, 1.87, 2.31 | 0.73, 0.79, 0.78 | 0.7 |
+| 10,000 lines: p50 | 2.8, 2.2, 2.5 | 0.86, 0.86, 0.87 | 1.0 |
+| Their CPU, ms a line | 0.59, 0.54, 0.59 | 0.44, 0.43, 0.42 | 0.35 |
+| Requests when nothing is found | 77, 73, 73 | 10, 10, 9 | 20 |
+| Landing to delivered alert: p99 | 19.7, 15.2, 10.5 | 5.7, 3.7, 4.1 | 4 |
+| A scan; a sweep: p50 | 3.0–4.1; 6.4–7.9 | 3.0–3.5; 7.5–7.8 | |
+| Indexing 2 GB under the rules, MB per CPU-second | 51, 52, 51 | 51, 51, 49 | 64 |
+| That index, % of the logs | 8.2 | 8.7 | |
+
+The draw favoured the new build's p99: its runs had 15 to 18 hunts of 10,000 lines, and 0.4.0's had 20 to 24.
