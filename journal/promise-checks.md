@@ -841,3 +841,13 @@ In the upgrade, the slowest 1% of alerts took over a minute outside the webhook'
 
 `schedules.py` is new, since scheduled rules had been in no fault check with real processes. A period that finds nothing leaves no trace, so one of its rules counts lines, and has a row in every period.
 In the first run 63% of the periods had just one right answer, and the others two to four, because of late files.
+
+## On the last code of 0.5.0
+
+At 05008b50, `stops`, `store` and `hangs` passed on seeds 140201, 140202 and 140204, as did the upgrade from 0.4.0 (140250) and `schedules.py` (140265).
+`peers` (140203) gave no verdict: one of the checker's proxies was killed, and we do not know by what.
+
+**`kills` failed on seed 140200**, with `--directories --scale-down 500 --sign-on --triage`: 3 of 161,517 checks, all "complete again after the faults". An object of 14 bytes was read three times, and failed as cut short.
+It was replaced by the whole 978 bytes while leaders were killed, and those were indexed. Yet it stayed a failed file, as "replaced before it was read". So answers were partial in vain, and no check found a line missing.
+
+We suspect that `fate_of`, in `discovery/reconcile/losses.rs`, took a stale offer of the short version for one that was never read. That is not confirmed, nor whether 05008b50 has a part in it, and it is not mended.
