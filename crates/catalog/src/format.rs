@@ -16,9 +16,11 @@ use spoor_model::Reading;
 pub const FIFTH: u16 = 5;
 /// That of 0.5.0. What the nodes of format 5 cannot read waits for it.
 pub const SIXTH: u16 = 6;
+/// That of 0.6.0. What the nodes of format 6 cannot read waits for it.
+pub const SEVENTH: u16 = 7;
 
 /// It is text so that `grep` can tell a program's format, and a test can make the next release out of this one.
-static LATEST: [u8; 25] = *b"spoor cluster format 0006";
+static LATEST: [u8; 25] = *b"spoor cluster format 0007";
 
 /// The latest format that this program knows.
 pub fn latest_format() -> u16 {

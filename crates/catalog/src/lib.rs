@@ -25,7 +25,7 @@ pub use catalog::Catalog;
 pub use cluster::{DEPUTY_KNOWN_WITHIN, Declined, LinkLooks, Member, Pin, signature_of};
 pub use config::Config;
 pub use error::CatalogError;
-pub use format::{FIFTH, Release, SIXTH, latest_format};
+pub use format::{FIFTH, Release, SEVENTH, SIXTH, latest_format};
 pub use image::{BACKUP_MANIFEST, Image, Revival};
 pub use ledger::Ledger;
 pub use state::alerted::Alerted;
