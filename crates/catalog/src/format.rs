@@ -32,7 +32,8 @@ pub fn latest_format() -> u16 {
 pub(crate) fn reading_in(format: u16) -> u16 {
     match format {
         ..=FIFTH => Reading::OF_FORMAT_5,
-        SIXTH.. => Reading::VERSION,
+        SIXTH => Reading::OF_FORMAT_6,
+        SEVENTH.. => Reading::VERSION,
     }
 }
 

@@ -42,7 +42,9 @@ pub struct Reading {
 
 impl Reading {
     /// Rises with each release that finds in a file what the last one did not.
-    pub const VERSION: u16 = 5;
+    pub const VERSION: u16 = 6;
+    /// The first under which the ledger notes each file's forms, so that a later change can name the files that it touches.
+    pub const OF_FORMAT_6: u16 = 5;
     /// That of format 5, which every node keeps to while one that knows no later format may be among them.
     pub const OF_FORMAT_5: u16 = 4;
     pub const OF_FORMAT_4: u16 = 3;

@@ -22,15 +22,17 @@ pub(crate) enum Edition {
     Fourth,
     /// That of 0.4.0.
     Fifth,
-    #[default]
+    /// That of 0.5.0.
     Sixth,
+    #[default]
+    Seventh,
 }
 
 impl Edition {
     /// Oldest first.
     #[cfg(test)]
-    pub const ALL: [Self; 6] =
-        [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth];
+    pub const ALL: [Self; 7] =
+        [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth, Self::Seventh];
     /// For a time that only shows where a header, a page or a table ends. Further spellings must not move those ends.
     pub const OF_STRUCTURE: Self = Self::Third;
     /// Likewise for the ends of a `log_format`'s columns, and of the words around an access log's time.
@@ -43,7 +45,8 @@ impl Edition {
         match version {
             ..=Reading::OF_FORMAT_4 => Self::Fourth,
             Reading::OF_FORMAT_5 => Self::Fifth,
-            _ => Self::Sixth,
+            Reading::OF_FORMAT_6 => Self::Sixth,
+            _ => Self::Seventh,
         }
     }
 
@@ -69,15 +72,44 @@ pub enum Trace {
     MalformedJson,
     /// It has a line from long before it landed, and its source has a retention.
     LongBeforeItsFile,
+    /// The ledger notes all of these [forms](crate::Forms) for it, and one of its blocks is framed so. A file for which it notes
+    /// no forms waits for the last pass.
+    Forms(&'static [&'static str], Framing),
     /// Nothing shows these lines, so they wait for the last pass. docs/upgrading.md must name them in these words.
     Missing(&'static str),
 }
 
-impl Trace {
-    /// Those of all the changes since this [`Reading::version`]. None if some change may touch any file.
-    pub fn all_since(version: u16) -> Option<Vec<Self>> {
-        let later = TRACED.iter().filter(|(change, _)| Edition::of_reading(version).lacks(*change));
-        (version >= Reading::OF_FORMAT_5).then(|| later.flat_map(|(_, traces)| *traces).copied().collect())
+/// What a block's row in the index tells of how its records are cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Framing {
+    Any,
+    Json,
+    CloudWatch,
+    /// A record of text may have a line end inside it.
+    SeveralLines,
+}
+
+/// One trace of one change.
+#[derive(Clone, Copy)]
+pub struct Difference {
+    pub trace: Trace,
+    change: Change,
+}
+
+impl Difference {
+    /// Since [`Reading::OF_FORMAT_5`]. An earlier change may touch any file.
+    pub fn all() -> impl Iterator<Item = Self> {
+        TRACED.iter().flat_map(|&(change, traces)| traces.iter().map(move |&trace| Self { trace, change }))
+    }
+
+    /// Whether this [`Reading::version`] lacks the change.
+    pub fn is_new_to(self, version: u16) -> bool {
+        Edition::of_reading(version).lacks(self.change)
+    }
+
+    /// Whether a line may get another time by it.
+    pub fn may_redate(self) -> bool {
+        self.change.first_edition() < Edition::Seventh
     }
 }
 
@@ -225,6 +257,14 @@ changes! {
         TimesOfBatches => BATCHES,
         TimesOutOfPlace => [LongBeforeItsFile],
     ]
+    Seventh: [
+        PairsEndAtCrlf => [
+            Forms(&["wrapper", "backslash"], Framing::Any),
+            Forms(&["wrapper", "carriage-return"], Framing::Any),
+            Forms(&["envelope", "backslash"], Framing::CloudWatch),
+            Forms(&["carriage-return"], Framing::SeveralLines),
+        ],
+    ]
 }
 
 const BROKEN_RECORDS: Trace =
@@ -270,7 +310,18 @@ pub(crate) mod older_limits {
 #[test]
 fn the_manual_names_the_old_lines_that_wait_for_the_last_pass() {
     let manual = include_str!("../../../docs/upgrading.md");
-    for trace in Trace::all_since(Reading::OF_FORMAT_5).unwrap() {
+    for Difference { trace, .. } in Difference::all() {
         assert!(!matches!(trace, Trace::Missing(lines) if !manual.contains(lines)), "{trace:?}");
+    }
+}
+
+#[test]
+fn every_change_since_the_ledger_has_noted_forms_has_a_trace_that_exists() {
+    for Difference { trace, .. } in Difference::all().filter(|it| it.is_new_to(Reading::OF_FORMAT_6)) {
+        assert!(!matches!(trace, Trace::Missing(_)), "{trace:?}");
+        assert!(
+            !matches!(trace, Trace::Forms(names, _) if !crate::Forms(u64::MAX).has_all(names)),
+            "{trace:?}"
+        );
     }
 }

@@ -44,7 +44,7 @@ mod time;
 
 pub use codec::{FILL_BYTES_MIN, Sections, is_damaged, starts_as_parquet, text_in, text_of};
 pub use dating::WallClock;
-pub use edition::Trace;
+pub use edition::{Difference, Framing, Trace};
 pub use encodings::{Hidden, composed, find_hidden};
 pub use error::ReadError;
 pub use file::*;

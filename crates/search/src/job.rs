@@ -178,7 +178,7 @@ impl Job {
             let of_any_reading = block.time.hull(spoor_catalog::until_landed(&block.file.version));
             return in_range
                 && asked.sources.get(&block.file.source).is_some_and(|(_, it)| it.overlaps(of_any_reading))
-                && spoor_records::is_of_earlier_reading(block);
+                && spoor_records::is_read_before(block, spoor_model::Reading::OF_FORMAT_6);
         }
         let Goal::Lines(LineGoal { below, within, .. }) = &self.goal else { return in_range };
         let records = block.first_record..block.first_record + u64::from(block.records);

@@ -200,6 +200,22 @@ pub enum Command {
         last_pass: Seq,
         until: Timestamp,
     },
+    /// From format 7 on, in place of [`Self::EndSurvey`].
+    EndSurveyWithTimes {
+        source: SourceId,
+        order: Seq,
+        found: Survey,
+        /// Those that the lines of the marked files can have.
+        marked: Vec<TimeRange>,
+        /// The latest that a line can have whose file is of format 6's reading, but has no forms noted.
+        formless_until: Option<Timestamp>,
+    },
+    /// From format 7 on. The marked files that this order of an upgrade has still to read can have lines only at these times.
+    BoundMarked {
+        source: SourceId,
+        order: Seq,
+        marked: Vec<TimeRange>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

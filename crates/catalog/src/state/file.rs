@@ -220,10 +220,18 @@ impl FileEntry {
         is_indexed && self.facts.duplicate_of.is_none() && self.facts.reading.version < version
     }
 
+    /// Likewise, and the ledger cannot tell whether that version reads it otherwise. A file that was only found to read alike
+    /// under format 6 has that format's reading, but no forms.
+    pub fn is_untraceable_for(&self, version: u16) -> bool {
+        self.is_read_before(version)
+            && (self.facts.reading.version < Reading::OF_FORMAT_6
+                || self.facts.forms == 0 && self.records() > 0)
+    }
+
     /// Whether a line of it may last longer under this [`Reading::version`] than under its own.
     pub fn may_expire_too_soon_for(&self, version: u16) -> bool {
         let own = self.facts.reading.version;
-        own < version && (own < Reading::OF_FORMAT_5 || self.has_long_past_times())
+        own < version.min(Reading::OF_FORMAT_6) && (own < Reading::OF_FORMAT_5 || self.has_long_past_times())
     }
 
     /// Of its lines. For a file without any, all that it could hold.

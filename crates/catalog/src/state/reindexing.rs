@@ -1,9 +1,9 @@
 //! Which of a source's files are still to be indexed again.
 //!
 //! No file is marked, since there may be hundreds of millions. An *order* names a commit and a time range, and a
-//! file is due for as long as its entry is older than an order for its times. An upgrade from 0.4.0 is the exception: a
+//! file is due for as long as its entry is older than an order for its times. An upgrade from 0.4.0 or later is the exception: a
 //! *survey* of the ledger and the index marks the files that may read otherwise, and its order is only for those.
-//! Some forms leave no trace, so a *last pass* then reads the rest, whenever the source has no order.
+//! Some forms leave no trace in a file that 0.4.0 indexed, so a *last pass* then reads all such files, whenever the source has no order.
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{Reading, SegmentMeta, Seq, TimeRange, Timestamp};
@@ -54,6 +54,12 @@ pub struct Reindexing {
     /// The upgrade's first order, if a counting rule has all the old files indexed again and so is shown them.
     #[serde(skip_serializing_if = "Option::is_none")]
     shown_since: Option<Seq>,
+    /// The files that await the last pass have format 6's reading, and only lack a note of their forms.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    are_passed_over_only_formless: bool,
+    /// The times that lines of the marked files can have, while those are due.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    marked: Vec<TimeRange>,
 }
 
 /// Which of the older files an upgrade's order is for.
@@ -63,7 +69,7 @@ enum Scope {
     All,
     /// Any may yet be marked. Meanwhile the source answers as it did before the upgrade.
     Unsurveyed,
-    /// The others await the last pass.
+    /// Those of the others that no survey can clear await the last pass.
     Marked,
 }
 
@@ -131,8 +137,25 @@ impl Reindexing {
 
     /// The times of files that a survey passed over, which may still have one of the forms that leave no trace.
     pub fn passed_over(&self) -> Option<TimeRange> {
-        let until = self.passed_over_until.filter(|_| self.scope == Scope::Marked);
+        let until = self.passed_over_until.filter(|_| self.scope != Scope::All);
         until.map(|to| TimeRange { from: Timestamp::MIN, to })
+    }
+
+    /// Whether the upgrade that is under way may be for files of an earlier reading than format 6's.
+    pub fn is_from_before_format_6(&self) -> bool {
+        self.scope == Scope::All || self.passed_over_until.is_some() && !self.are_passed_over_only_formless
+    }
+
+    /// The upgrade's order, and the times that lines can have in the files which its survey has marked and which are still due.
+    pub fn marked(&self) -> Option<(Seq, &[TimeRange])> {
+        self.upgrade.filter(|_| !self.marked.is_empty()).map(|order| (order, &self.marked[..]))
+    }
+
+    /// Marked files only become fewer, so the times from any ledger since the survey hold.
+    pub(super) fn bound_marked(&mut self, order: Seq, marked: &[TimeRange]) {
+        if self.marked().is_some_and(|(it, _)| it == order) && self.awaited_survey().is_none() {
+            self.marked = marked.to_vec();
+        }
     }
 
     /// The last pass only takes files away, so a bound from any ledger since it began holds.
@@ -149,7 +172,10 @@ impl Reindexing {
 
     /// After commit `seq` has changed anything. The pass can take weeks, so it gives way to an order, whose end others await.
     pub(super) fn steer_last_pass(&mut self, seq: Seq, is_allowed: bool) {
-        let should_run = is_allowed && self.scope == Scope::Marked && self.orders.is_empty();
+        let should_run = is_allowed
+            && self.scope == Scope::Marked
+            && self.passed_over().is_some()
+            && self.orders.is_empty();
         if should_run != self.last_pass.is_some() {
             (self.last_pass, self.files) = (should_run.then_some(seq), None);
         }
@@ -158,6 +184,20 @@ impl Reindexing {
     /// The upgrade's order, until its files have been marked.
     pub fn awaited_survey(&self) -> Option<Seq> {
         self.upgrade.filter(|_| self.scope == Scope::Unsurveyed)
+    }
+
+    pub(super) fn note_times_of_survey(
+        &mut self,
+        order: Seq,
+        marked: &[TimeRange],
+        formless_until: Option<Timestamp>,
+    ) {
+        if self.awaited_survey() == Some(order) {
+            self.marked = marked.to_vec();
+            self.are_passed_over_only_formless |=
+                self.passed_over_until.is_none() && formless_until.is_some();
+            self.passed_over_until = self.passed_over_until.max(formless_until);
+        }
     }
 
     pub(super) fn end_survey(&mut self, order: Seq, found: Survey) {
@@ -169,12 +209,19 @@ impl Reindexing {
         if !found.has_marked {
             self.orders.retain(|(it, _)| *it != order);
             self.is_upgrade_overtaken = false;
+            self.end_scope_if_none_is_passed_over();
+        }
+    }
+
+    fn end_scope_if_none_is_passed_over(&mut self) {
+        if self.scope == Scope::Marked && self.passed_over_until.is_none() {
+            (self.scope, self.shown_since, self.are_passed_over_only_formless) = (Scope::All, None, false);
         }
     }
 
     /// A first retention makes it matter which lines expire with their file, which the survey had passed over.
     pub(super) fn survey_again(&mut self, seq: Seq) {
-        if self.scope != Scope::All {
+        if self.scope != Scope::All && self.is_from_before_format_6() {
             self.order_upgrade(seq, Scope::Unsurveyed);
         }
     }
@@ -182,9 +229,10 @@ impl Reindexing {
     /// For a source that is to have the files of one with this past.
     pub(super) fn inherit(&mut self, parent: &Self) {
         self.coverage = parent.coverage.clone();
-        if parent.scope != Scope::All {
+        if parent.passed_over().is_some() {
             (self.scope, self.misread_until) = (Scope::Marked, parent.misread_until);
             self.passed_over_until = parent.passed_over_until;
+            self.are_passed_over_only_formless = parent.are_passed_over_only_formless;
         }
     }
 
@@ -215,14 +263,19 @@ impl Reindexing {
         }
         if self.reading < reading {
             // Earlier changes have no traces to survey.
-            let is_traced = self.reading >= Reading::OF_FORMAT_5 && !self.is_upgrading();
+            let is_traced =
+                self.reading >= Reading::OF_FORMAT_5 && (self.scope != Scope::All || !self.is_upgrading());
+            self.passed_over_until = self.passed_over().map(|it| it.to);
             self.order_upgrade(seq, if is_traced { Scope::Unsurveyed } else { Scope::All });
-            self.reading = reading;
-            self.misread_until = (reading > Reading::OF_FORMAT_4).then(|| now.plus(ZONES_AHEAD));
-            self.is_redating = has_bound && self.misread_until.is_some();
-            if is_traced {
-                (self.passed_over_until, self.shown_since) = (self.misread_until, Some(seq));
+            // Later files need neither a second look nor a last pass.
+            if self.reading < Reading::OF_FORMAT_6 {
+                self.misread_until = (reading > Reading::OF_FORMAT_4).then(|| now.plus(ZONES_AHEAD));
+                self.is_redating = has_bound && self.misread_until.is_some();
+                if is_traced {
+                    (self.passed_over_until, self.shown_since) = (self.misread_until, Some(seq));
+                }
             }
+            self.reading = reading;
         }
     }
 
@@ -257,8 +310,10 @@ impl Reindexing {
                     self.coverage.note_order_done(order, TimeRange::ALL);
                 }
                 if leaves_none_passed_over || self.last_pass.is_some() {
-                    (self.scope, self.passed_over_until, self.shown_since) = (Scope::All, None, None);
+                    self.passed_over_until = None;
                 }
+                self.end_scope_if_none_is_passed_over();
+                self.marked.clear();
                 (self.reading, self.files, self.awaited_until) = (self.reading(), None, None);
                 self.is_upgrade_overtaken = false;
             }
@@ -303,7 +358,7 @@ impl Reindexing {
                 && (entry.facts.may_be_misread || !self.is_only_for_marked(order))
         };
         // One that was kept has had its turn, and answers name it in any case.
-        let is_passed_over = || entry.is_read_before(self.reading) && entry.facts.kept.is_none();
+        let is_passed_over = || entry.is_untraceable_for(self.reading) && entry.facts.kept.is_none();
         self.is_behind() || self.orders.iter().any(is_for_it) || self.last_pass.is_some() && is_passed_over()
     }
 

@@ -3,7 +3,7 @@
 //! It keeps nothing: the ledger says which files are due. One node goes through all sources together, newest first,
 //! because segments mix sources, and a segment goes only when all its files have been replaced.
 
-mod last_pass;
+mod bounds;
 mod orders;
 mod queue;
 mod redating;
@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_catalog::{Command, FileEntry, Ledger, SIXTH, Segment, Snapshot, SourceState};
+use spoor_catalog::{Command, FileEntry, Ledger, Segment, Snapshot, SourceState};
 use spoor_model::{Seq, SourceId, TimeRange, Timestamp};
 use tokio::time::{sleep, timeout};
 
@@ -29,6 +29,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
 /// Enough to count the files of all but the largest sources.
 const COUNT_PATIENCE: Duration = Duration::from_secs(5);
+/// The files of a last pass are queued as if they were this much older, since few of them will turn out to differ.
+const AFTER_ALL_ORDERS: Duration = Duration::from_hours(100 * 365 * 24);
 
 /// Gives how many files are due, or at most how many.
 pub(crate) async fn request(node: &Node, source: SourceId, time: TimeRange) -> Result<u64, Error> {
@@ -46,7 +48,11 @@ pub(crate) async fn request(node: &Node, source: SourceId, time: TimeRange) -> R
 /// Returns unless a format is about to start that has files read again.
 pub(crate) async fn format_settled(node: &Node) -> Result<(), Error> {
     let catalog = &node.catalog;
-    while catalog.format() < SIXTH && catalog.releases().await.values().all(|it| it.latest_format >= SIXTH) {
+    let is_about_to_rise = async || {
+        let known = catalog.releases().await.into_values().map(|it| it.latest_format);
+        catalog.format() < known.fold(catalog.latest_format(), u16::min)
+    };
+    while catalog.format() < catalog.latest_format() && is_about_to_rise().await {
         sleep(LOOK_EVERY).await;
         catalog.confirmed().await?;
     }
@@ -80,7 +86,7 @@ async fn work(node: &Arc<Node>) -> Result<(), Error> {
     }
     tokio::select! {
         ended = round(node) => ended,
-        never = last_pass::narrow_warnings(node) => never,
+        never = bounds::narrow_gaps(node) => never,
     }
 }
 
@@ -96,8 +102,7 @@ fn orders(snapshot: &Snapshot) -> BTreeMap<SourceId, Option<Seq>> {
 }
 
 fn if_due(state: &SourceState, entry: &FileEntry) -> Option<Timestamp> {
-    let delay =
-        if state.reindexing.last_pass().is_some() { last_pass::AFTER_ALL_ORDERS } else { Duration::ZERO };
+    let delay = if state.reindexing.last_pass().is_some() { AFTER_ALL_ORDERS } else { Duration::ZERO };
     state.must_reindex(entry).then(|| newest(entry).minus(delay))
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_catalog::{FIFTH, FileEntry, ReindexingProgress, SIXTH, Snapshot};
+use spoor_catalog::{FIFTH, FileEntry, ReindexingProgress, Snapshot, latest_format};
 use spoor_model::{Environment, Reading, SourceId, SourceSettings, Timestamp};
 use spoor_store::testing::{Broken, Faults, Verb};
 
@@ -12,16 +12,24 @@ use crate::cluster::{Cluster, LOGS, eventually};
 const HOUR: Duration = Duration::from_hours(1);
 
 pub(crate) async fn in_format_5() -> Cluster {
+    in_format(FIFTH).await
+}
+
+pub(crate) async fn in_format(format: u16) -> Cluster {
     let mut cluster = Cluster::of(0).await;
-    cluster.catalog_config.latest_format = FIFTH;
+    cluster.catalog_config.latest_format = format;
     cluster.add_node(|_| {}).await;
     cluster
 }
 
 pub(crate) async fn replace_node(cluster: &mut Cluster) {
-    cluster.kill(0);
+    replace_node_with(cluster, 0, latest_format()).await;
+}
+
+pub(crate) async fn replace_node_with(cluster: &mut Cluster, node: usize, format: u16) {
+    cluster.kill(node);
     (cluster.catalog_config.latest_format, cluster.catalog_config.pin_lease) =
-        (SIXTH, Duration::from_secs(5));
+        (format, Duration::from_secs(5));
     cluster.add_node(|_| {}).await;
 }
 

@@ -10,7 +10,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
-use spoor_catalog::{Command, FileEntry, SIXTH, SourceState};
+use spoor_catalog::{Command, FileEntry, SEVENTH, SIXTH, SourceState};
 use spoor_loggen::{Corpus, Source, Spec};
 use spoor_model::{Environment, Reading, SourceId, SourceSettings, TimeRange, Timestamp};
 use spoor_query::Matcher;
@@ -20,7 +20,7 @@ use spoor_store::testing::{Broken, Faults, Verb};
 use spoor_store::{Reader, object_path};
 
 use crate::cluster::{Cluster, LOGS, eventually, gzip};
-use crate::format_5::{in_format_5, replace_node};
+use crate::format_5::{in_format, in_format_5, replace_node, replace_node_with};
 use crate::retention::keeping;
 
 const TIME: &str = "2026-03-01T10:00:00Z";
@@ -70,6 +70,18 @@ fn affected(random: &mut StdRng) -> Vec<Vec<u8>> {
         format!("{:#}", json!({ "Records": vec![json!({ "eventTime": TIME, "a": { "b": 1, "c": 2 } }); 5] }));
     files.push(list[..list.rfind("\"c\"").unwrap()].into());
     Vec::from_iter(files.into_iter().map(|it| if random.random() { gzip(&it) } else { it.into() }))
+}
+
+/// One of each form that 0.5.0 read otherwise.
+fn misread_in_format_6() -> Vec<String> {
+    let message = "Context: \r\n\tUserId=ann\r\n\tHost=ws7";
+    let counted = format!("<34>1 {TIME} fw app - - - a=1\r\nb=2");
+    let event = json!({ "id": "1", "timestamp": 1_772_359_200_000_u64, "message": message });
+    vec![
+        format!("{}\n", json!({ "time": TIME, "Message": message })),
+        format!("{}\n", json!({ "messageType": "DATA_MESSAGE", "logGroup": "g", "logEvents": [event] })),
+        format!("{} {counted}", counted.len()),
+    ]
 }
 
 /// One of each form that no survey can find.
@@ -162,7 +174,7 @@ async fn contents(cluster: &Cluster) -> BTreeMap<String, BTreeSet<String>> {
 
 async fn upgrade(cluster: &mut Cluster) {
     replace_node(cluster).await;
-    eventually(async || cluster.node().catalog.format() == SIXTH).await;
+    eventually(async || cluster.node().catalog.format() == SEVENTH).await;
     cluster.settle().await;
 }
 
@@ -224,6 +236,90 @@ async fn check(seed: u64) {
 async fn an_upgraded_index_equals_a_fresh_one() {
     let seeds = std::env::var("SPOOR_SEEDS").map_or(4, |it| it.parse().unwrap());
     futures::StreamExt::for_each_concurrent(futures::stream::iter(0..seeds), 8, check).await;
+}
+
+async fn assert_equals_a_fresh_index(cluster: &Cluster) {
+    let mut fresh = Cluster::empty(cluster.bucket.clone());
+    fresh.add_node(|_| {}).await;
+    fresh.add_source().await;
+    fresh.settle().await;
+    assert_eq!(contents(cluster).await, contents(&fresh).await);
+    assert_eq!((state(cluster).passed_over(), state(cluster).reindexing.marked()), (None, None));
+}
+
+async fn put_misread_in_format_6(cluster: &Cluster) {
+    for (number, file) in misread_in_format_6().into_iter().enumerate() {
+        cluster.put(&format!("misread/{number}"), file).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_from_format_6_fetches_only_the_files_that_read_otherwise_and_pages_for_none() {
+    let mut cluster = in_format(SIXTH).await;
+    let mut ordinary = put_ordinary(&cluster, 7).await;
+    cluster.put("returns", format!("{TIME} user=ann\r\n{TIME} user=bob\r\n")).await;
+    ordinary.insert("returns".into());
+    put_misread_in_format_6(&cluster).await;
+    cluster.add_rule("UserId=ann").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    let before = contents(&cluster).await;
+    upgrade(&mut cluster).await;
+    assert_eq!(unfetched(&cluster).await, ordinary);
+    for (key, after) in contents(&cluster).await {
+        assert_eq!(before[&key] == after, ordinary.contains(&key), "{key}");
+    }
+    let alerts = cluster.alerts().await;
+    assert!(!alerts.is_empty() && alerts.iter().all(|(.., is_historical)| *is_historical), "{alerts:?}");
+    assert_equals_a_fresh_index(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_times_of_the_marked_files_are_in_doubt_after_format_6() {
+    let mut cluster = in_format(SIXTH).await;
+    cluster.put("stuck", misread_in_format_6().remove(0)).await;
+    cluster.put("sound", "2026-02-01T10:00:00Z up\n").await;
+    cluster.add_source().await;
+    cluster.settle().await;
+    replace_node(&mut cluster).await;
+    let broken = Broken { verb: Verb::Get, keys: "stuck", after: Duration::from_hours(1) };
+    cluster.node().logs.set_faults(Faults { broken: Some(broken), ..Faults::default() });
+    eventually(async || state(&cluster).reindexing.marked().is_some()).await;
+    let state = state(&cluster);
+    assert_eq!(state.reindexing.marked().unwrap().1, [TimeRange::at(TIME.parse().unwrap())]);
+    assert_eq!((state.passed_over(), state.reindexing.may_be_misread()), (None, None));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_of_format_5_end_as_fresh_ones_whether_or_not_format_6_had_ended_its_last_pass() {
+    for has_ended in [false, true] {
+        let mut cluster = in_format_5().await;
+        put_misread_in_format_6(&cluster).await;
+        for (number, file) in untraced(&mut StdRng::seed_from_u64(0)).into_iter().enumerate() {
+            cluster.put(&format!("untraced/{number}"), file).await;
+        }
+        cluster.add_source().await;
+        cluster.settle().await;
+        skip_last_pass(&cluster).await;
+        replace_node_with(&mut cluster, 0, SIXTH).await;
+        eventually(async || cluster.node().catalog.format() == SIXTH).await;
+        if has_ended {
+            resume_last_pass(&cluster).await;
+            skip_last_pass(&cluster).await;
+        }
+        cluster.put("later", format!("{TIME} up\n")).await;
+        cluster.settle().await;
+        replace_node_with(&mut cluster, 1, SEVENTH).await;
+        cluster.settle().await;
+        let reindexing = state(&cluster).reindexing;
+        assert_eq!(
+            (reindexing.passed_over().is_some(), reindexing.is_from_before_format_6()),
+            (true, !has_ended)
+        );
+        resume_last_pass(&cluster).await;
+        assert!(unfetched(&cluster).await.contains("later"));
+        assert_equals_a_fresh_index(&cluster).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -95,9 +95,9 @@ impl TriggerTable {
     }
 }
 
-/// A new reading may give a text other keys, and triggers that were stored before it then mean nothing.
+/// A new reading may give a text other keys, and triggers that were stored before it then mean nothing. This is the last that did.
 fn rules() -> u32 {
-    spoor_model::Reading::VERSION.into()
+    spoor_model::Reading::OF_FORMAT_6.into()
 }
 
 fn trigger_of(record: &Record) -> u64 {

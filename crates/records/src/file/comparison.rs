@@ -5,8 +5,9 @@
 use spoor_model::{BlockInfo, TimeRange};
 
 use super::bookkeeping::Bookkeeping;
-use super::resume::Resume;
-use crate::edition::{Change, Edition};
+use super::resume::{Head, Resume};
+use crate::edition::{Change, Edition, Framing};
+use crate::formats::Layout;
 use crate::framing::may_be_batch;
 use crate::record::ports::has_port;
 use crate::record::spaced_bytes::has_spaced_bytes;
@@ -46,14 +47,26 @@ impl ReadingComparison {
     }
 }
 
-/// Whether an earlier release's reading indexed it.
-pub fn is_of_earlier_reading(block: &BlockInfo) -> bool {
-    Resume::decode(&block.resume).is_ok_and(|resume| resume.edition < Edition::default())
+/// Whether a [`Reading::version`](spoor_model::Reading::version) before this one indexed it.
+pub fn is_read_before(block: &BlockInfo, version: u16) -> bool {
+    Resume::decode(&block.resume).is_ok_and(|resume| resume.edition < Edition::of_reading(version))
 }
 
 /// True too if its description is unreadable.
-pub fn is_framed_as_json(block: &BlockInfo) -> bool {
-    Resume::decode(&block.resume).ok().is_none_or(|resume| resume.head.framer.layout.is_json())
+pub fn is_framed(block: &BlockInfo, framing: Framing) -> bool {
+    let Ok(Resume { head: Head { framer, plain_lines, .. }, .. }) = Resume::decode(&block.resume) else {
+        return true;
+    };
+    match (framing, &framer.layout) {
+        (Framing::Any, _) => true,
+        (Framing::Json, layout) => layout.is_json(),
+        (Framing::CloudWatch, layout) => layout.is_cloudwatch(),
+        (Framing::SeveralLines, Layout::Lines { .. }) => framer.line_end == 0 || !plain_lines,
+        (Framing::SeveralLines, Layout::Columns(header)) => header.has_quotes() && !plain_lines,
+        (Framing::SeveralLines, layout) => {
+            matches!(layout, Layout::Counted | Layout::Rows(_)) && !plain_lines
+        }
+    }
 }
 
 /// Whether its file may be a table's bookkeeping, which an earlier release took for a log.

@@ -66,6 +66,10 @@ impl Forms {
         let all = (0..).zip(FORMATS).chain((FIRST_MARK..).zip(MARKS));
         all.filter(move |(bit, _)| self.0 >> bit & 1 == 1).map(|(_, name)| name)
     }
+
+    pub fn has_all(self, names: &[&str]) -> bool {
+        names.iter().all(|name| self.names().any(|it| it == *name))
+    }
 }
 
 impl FormsSeen {

@@ -39,7 +39,7 @@ const ENDS_IN_RETURNS: &str =
 pub struct ReadOptions {
     /// The uncompressed size to aim for. Any value from 1 works; at most 16 MiB is used.
     pub block_bytes: usize,
-    /// The [`Reading::version`] to read by. Only this release's and that of format 4 can be had.
+    /// The [`Reading::version`] to read by. One before that of format 4 cannot be had.
     pub reading: u16,
     /// The input is the index's copy of a Parquet file, whose text no longer shows that each line is one row.
     pub is_of_rows: bool,

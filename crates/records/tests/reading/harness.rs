@@ -183,6 +183,11 @@ pub fn as_in_format_5(file: &str) -> Outcome {
     Reading { version: spoor_model::Reading::OF_FORMAT_5, ..Reading::default() }.run(file.as_bytes()).unwrap()
 }
 
+/// Likewise as 0.5.0 read it.
+pub fn as_in_format_6(file: &str) -> Outcome {
+    Reading { version: spoor_model::Reading::OF_FORMAT_6, ..Reading::default() }.run(file.as_bytes()).unwrap()
+}
+
 pub fn one(file: impl AsRef<[u8]>) -> PreviewRecord {
     let mut records = read(file).records;
     assert_eq!(records.len(), 1, "{records:?}");

@@ -12,6 +12,7 @@ mod formats;
 mod fourth_edition;
 mod harness;
 mod limits;
+mod line_ends;
 mod log_format;
 mod look_alikes;
 mod mixed_files;

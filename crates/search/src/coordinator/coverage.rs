@@ -43,7 +43,7 @@ pub struct Coverage {
     passing: Vec<(SourceId, TimeRange)>,
 }
 
-fn warning(selection: &Selection, what: &str, bounds: Vec<(SourceId, Timestamp)>) -> Option<String> {
+pub fn warning(selection: &Selection, what: &str, bounds: Vec<(SourceId, Timestamp)>) -> Option<String> {
     let first = bounds.iter().take(MOST_SOURCES_NAMED);
     let named = Vec::from_iter(first.map(|(id, bound)| format!("{} before {bound}", selection.name(*id))));
     match bounds.len() {
@@ -141,17 +141,6 @@ impl Coverage {
             ("Lines that had once expired came back only from the files that still existed", once_expired),
         ];
         lists.into_iter().filter_map(|(what, bounds)| warning(selection, what, bounds)).collect()
-    }
-
-    /// Which of the files that the query covers await an upgrade's last pass.
-    pub fn upgrade_warning(selection: &Selection) -> Option<String> {
-        let old = selection.unusual_sources().filter_map(|state| {
-            let (id, times) = (state.source.id, state.passed_over()?);
-            times.overlaps(selection.sources.reach(id)).then_some((id, times.to))
-        });
-        let what =
-            "Some files were last read by 0.4.0, which misses a few rare forms that docs/upgrading.md lists";
-        warning(selection, what, old.collect())
     }
 
     pub fn add(&mut self, selection: &Selection, unread: &Unread) {

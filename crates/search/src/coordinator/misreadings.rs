@@ -14,7 +14,7 @@ use spoor_model::{SourceId, TimeRange, Timestamp};
 use spoor_query::{Edge, Expr, Indicator, Input, Leaf, Part, Pattern, Pipeline, Target, Test};
 
 use super::question::Selection;
-use super::undecoded::{MOST_FILES_READ, times_in_doubt};
+use super::undecoded::{MOST_FILES_READ, are_doubted_files_due, is_in_doubt, times_in_doubt};
 use super::{Gather, Question};
 use crate::job::{Asked, Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
@@ -73,7 +73,7 @@ pub async fn gaps(
         let mut at_kept = None;
         // Kept files may stay for a year, and must not make every large search partial for that long.
         if !at_all.has_checked(id)
-            && (!state.reindexing.is_upgrading() || state.reindexing.awaited_survey().is_some())
+            && !are_doubted_files_due(state)
             && let Some(kept) = KeptFiles::of(ledger, selection, state).await
         {
             if kept.time.is_empty() {
@@ -116,7 +116,7 @@ impl KeptFiles {
                 && file.seq <= selection.snapshot.seq()
             {
                 unseen -= 1;
-                if file.facts.reading.version < state.reindexing.reading() {
+                if is_in_doubt(&file, state) {
                     (kept.bytes, kept.time) = (kept.bytes + log_bytes, kept.time.hull(time));
                     kept.latest = kept.latest.max(time.hull(file.until_landed()).to);
                 }
@@ -126,12 +126,16 @@ impl KeptFiles {
     }
 }
 
-/// With a filter for each of the query's, which offers the old blocks that may answer otherwise. None if none can.
-fn asked<'a>(
-    question: &Question,
-    selection: &Selection,
-    old: impl Iterator<Item = &'a SourceId>,
-) -> Option<(Asked, Vec<Expr>)> {
+/// What of a line's reading an answer rests on.
+pub struct Dependence {
+    pub filters: Vec<Expr>,
+    reads_fields: bool,
+    /// Otherwise it rests on the line's words alone.
+    pub is_on_times_or_fields: bool,
+}
+
+/// None if the answer is the same by any reading.
+pub fn dependence(question: &Question, selection: &Selection) -> Option<Dependence> {
     let (filters, mut inputs) = match &question.goal {
         Goal::Lines(LineGoal { within: Some(_), .. }) | Goal::Misreadings(_) => return None,
         Goal::Lines(LineGoal { fields: Fields::Only(inputs) | Fields::Exactly(inputs), .. }) => {
@@ -158,6 +162,17 @@ fn asked<'a>(
                 leaf.field.is_some() || !is_of_text(&leaf.test) || matches!(leaf.test, Test::Domain(_))
         });
     }
+    Some(Dependence { filters, reads_fields, is_on_times_or_fields: may_differ })
+}
+
+/// With a filter for each of the query's, which offers the old blocks that may answer otherwise. None if none can.
+fn asked<'a>(
+    question: &Question,
+    selection: &Selection,
+    old: impl Iterator<Item = &'a SourceId>,
+) -> Option<(Asked, Vec<Expr>)> {
+    let Dependence { filters, reads_fields, is_on_times_or_fields: may_differ } =
+        dependence(question, selection)?;
     let sources = old.map(|id| (*id, (selection.sources[id].filter, selection.sources[id].time))).collect();
     let words = Vec::from_iter(filters.iter().map(|filter| {
         Expr::any(may_differ.then(|| by_words(filter)).into_iter().chain(as_once_indexed(filter)))

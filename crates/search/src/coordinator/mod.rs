@@ -18,6 +18,7 @@ mod repeats;
 mod routes;
 mod session;
 mod undecoded;
+mod upgrades;
 mod zones;
 
 pub use answer::answer;

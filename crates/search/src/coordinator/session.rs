@@ -14,7 +14,7 @@ use super::gather::Outgrown;
 use super::gone::GoneFiles;
 use super::outlet::NotRead;
 use super::{Gather, Outlet, Question};
-use super::{misreadings, undecoded, zones};
+use super::{misreadings, undecoded, upgrades, zones};
 use crate::job::Goal;
 use crate::local_node::LocalNode;
 use crate::outcome::{Cause, Outcome, Unread};
@@ -23,8 +23,8 @@ use crate::protocol::Lane;
 use crate::schedule::pace::Demand;
 use crate::{Event, Progress, SearchError, Stats, Status, Summary, timeline};
 
-const OF_FORMAT_5: &str = "An upgrade is under way. Until it has replaced the last node and surveyed the index, logs are read as 0.4.0 \
-    reads them, which finds less.";
+const AS_BEFORE_UPGRADE: &str = "An upgrade is under way. Until it has replaced the last node and surveyed the index, logs are read as the \
+    earlier release reads them, which finds less.";
 const MOST_TRIES: u32 = 3;
 /// A hunt that has sent nothing can still be refused, should it turn out to be large.
 const FIRST_PROGRESS: Duration = Duration::from_secs(1);
@@ -274,6 +274,7 @@ impl<'a> Session<'a> {
     pub async fn note_doubts_of_reading(&mut self) {
         let selection = &self.gather.selection;
         let mut gaps = undecoded::gaps(&self.ledger, selection, self.question).await;
+        gaps.extend(upgrades::gaps(selection, self.question));
         let spent = &mut self.spent_before;
         gaps.extend(misreadings::gaps(self.local, &self.ledger, selection, self.question, spent).await);
         for (source, time, reason) in gaps {
@@ -303,8 +304,8 @@ impl<'a> Session<'a> {
             )
         });
         let is_unsurveyed = |state: &&spoor_catalog::SourceState| state.reindexing.awaited_survey().is_some();
-        let is_of_format_5 =
-            self.local.catalog.format() < spoor_catalog::SIXTH || states.clone().any(|it| is_unsurveyed(&it));
+        let is_as_before = self.local.catalog.format() < spoor_catalog::SEVENTH
+            || states.clone().any(|it| is_unsurveyed(&it));
         let due: Vec<_> = states
             .filter(|it| !is_unsurveyed(it))
             .map(|state| (&state.source.name, state.files_ordered()))
@@ -333,8 +334,8 @@ impl<'a> Session<'a> {
                 .chain(kept)
                 .chain(Coverage::retention_warnings(selection, has_shown_lines))
                 .chain(zones::warning(selection))
-                .chain(Coverage::upgrade_warning(selection))
-                .chain(is_of_format_5.then(|| OF_FORMAT_5.into()))
+                .chain(upgrades::warning(selection, self.question))
+                .chain(is_as_before.then(|| AS_BEFORE_UPGRADE.into()))
                 .chain(self.gone.warning())
                 .chain(self.warnings)
                 .collect(),

@@ -3,8 +3,8 @@
 //! An answer may lack lines of those times whatever else it has found, so it names them as gaps.
 
 use futures::{StreamExt, TryStreamExt};
-use spoor_catalog::{Ledger, SourceState, Undecoded};
-use spoor_model::{SourceId, TimeRange};
+use spoor_catalog::{FileEntry, Ledger, SourceState, Undecoded};
+use spoor_model::{Reading, SourceId, TimeRange};
 use spoor_query::{Expr, Input};
 
 use super::Question;
@@ -67,7 +67,7 @@ pub async fn gaps(
             unseen -= u64::from(file.undecoded() > at_worst.min(Undecoded::BeyondAscii));
             if file.undecoded() > harmless {
                 gaps.push((id, file.undecoded_time(), reason(file.undecoded())));
-            } else if file.undecoded() > at_worst && file.facts.reading.version < state.reindexing.reading() {
+            } else if file.undecoded() > at_worst && is_in_doubt(&file, state) {
                 gaps.push((id, file.undecoded_time(), reason(Undecoded::Unknown)));
             }
         }
@@ -79,10 +79,19 @@ pub async fn gaps(
     gaps
 }
 
-/// None unless the source has files that are known to await today's reading, or to be kept from it.
-pub fn times_in_doubt(SourceState { totals, reindexing, .. }: &SourceState) -> Option<TimeRange> {
-    let are_due = reindexing.is_upgrading() && reindexing.awaited_survey().is_none();
-    reindexing.may_be_misread().filter(|_| totals.records > 0 && (are_due || totals.files_kept > 0))
+/// Whether it awaits format 6's reading or a later one. The ledger tells what may have been missed in a file that has had that.
+pub fn is_in_doubt(file: &FileEntry, state: &SourceState) -> bool {
+    file.facts.reading.version < state.reindexing.reading().min(Reading::OF_FORMAT_6)
+}
+
+/// None unless the source has such files that are known to await today's reading, or to be kept from it.
+pub fn times_in_doubt(state @ SourceState { totals, reindexing, .. }: &SourceState) -> Option<TimeRange> {
+    let has_some = totals.records > 0 && (are_doubted_files_due(state) || totals.files_kept > 0);
+    reindexing.may_be_misread().filter(|_| has_some)
+}
+
+pub fn are_doubted_files_due(SourceState { reindexing, .. }: &SourceState) -> bool {
+    reindexing.is_upgrading() && reindexing.awaited_survey().is_none() && reindexing.is_from_before_format_6()
 }
 
 /// The worst kind that cannot change the answer.

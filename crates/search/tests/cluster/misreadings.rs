@@ -25,6 +25,8 @@ use crate::rig::{Answer, Rig, Stopped, index_path, request};
 const MISREAD: &str = "an earlier release read lines otherwise, and their files have not been indexed again";
 const MAYBE_MISREAD: &str =
     "an earlier release may have read lines otherwise, and their files could not be checked";
+const PASSED_OVER: &str =
+    "an earlier release may have misread lines, and the upgrade's last pass has yet to read their files";
 const LOGS: [&[u8]; 3] = [
     b"Feb  1 13:00:00 MSK fw1 su: refused mallory from 192.0.2.77\n",
     b"time=2026-02-02T10:00:00Z|product=Threat Emulation|a=1|b=2\n",
@@ -43,11 +45,20 @@ struct Setup {
     config: spoor_search::Config,
 }
 
+/// The last pass is skipped, so that only the second look makes gaps.
 async fn upgraded_with(logs: &[&[u8]], setup: Setup) -> Rig {
     let has_misdated = setup.retained_from.is_some();
     let rig = unsurveyed(logs, setup).await;
+    skip_last_pass(&rig).await;
     end_the_survey(&rig, Survey { has_marked: true, has_misdated, is_indivisible: false }).await;
     rig
+}
+
+async fn skip_last_pass(rig: &Rig) {
+    let (id, snapshot) = (rig.source("old"), rig.nodes[0].catalog.confirmed().await.unwrap());
+    let old = snapshot.source(id).unwrap().source.settings.clone();
+    let settings = SourceSettings { skip_last_pass: true, ..old.clone() };
+    rig.commit(Command::UpdateSource { id, replaces: old.into(), settings }).await;
 }
 
 async fn end_the_survey(rig: &Rig, found: Survey) {
@@ -58,7 +69,7 @@ async fn end_the_survey(rig: &Rig, found: Survey) {
 
 async fn unsurveyed(logs: &[&[u8]], setup: Setup) -> Rig {
     let rig = with_new_nodes(logs, setup).await;
-    while rig.nodes[1].catalog.format() < spoor_catalog::SIXTH {
+    while rig.nodes[1].catalog.format() < spoor_catalog::SEVENTH {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     rig
@@ -314,6 +325,7 @@ async fn a_second_look_is_in_the_statistics_and_leaves_out_files_that_landed_bef
 async fn no_hunt_takes_a_second_look_until_a_survey_has_marked_files() {
     let retained_from = "2025-01-01T00:00:00Z".parse().ok();
     let rig = unsurveyed(&LOGS, Setup { retained_from, ..Setup::default() }).await;
+    skip_last_pass(&rig).await;
     let hunt = async || {
         let summary = rig
             .search(SearchRequest { sources: Some(vec!["old".into()]), ..in_hour("annabel", 10) })
@@ -328,44 +340,71 @@ async fn no_hunt_takes_a_second_look_until_a_survey_has_marked_files() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_answer_names_the_source_and_times_that_await_the_last_pass() {
+async fn an_answer_that_the_last_pass_could_change_is_partial_for_its_source_and_times() {
     let rig = unsurveyed(&LOGS, Setup::default()).await;
+    assert_eq!(reasons(&rig, request("nobody")).await, [PASSED_OVER], "before the survey has ended");
     end_the_survey(&rig, Survey::default()).await;
     let (source, snapshot) = (rig.source("old"), rig.nodes[0].catalog.confirmed().await.unwrap());
     let last_pass = snapshot.source(source).unwrap().reindexing.last_pass().unwrap();
-    let (until, sources) = (at(1_000), Some(vec!["old".to_owned()]));
+    let until = at(1_000);
     rig.commit(Command::BoundPassedOver { source, last_pass, until }).await;
-    let warnings = async |request| {
-        let summary = rig.search(SearchRequest { sources: sources.clone(), ..request }).await.summary;
-        assert_eq!((summary.uncovered.len(), summary.files_to_reindex), (0, 0));
-        summary.warnings
-    };
-    for query in ["annabel", "nobody", "* | count", "annabel | count by port"] {
-        let said = warnings(request(query)).await;
-        assert!(
-            matches!(&said[..], [it] if it.ends_with(&format!(": old before {until}."))),
-            "{query}: {said:?}"
-        );
-        assert_eq!(warnings(SearchRequest { from: Some(until), ..request(query) }).await, [""; 0]);
+    let hash = "41d8cd98f00b204e9800998ecf8427ed";
+    for query in ["nobody", hash, "domain(a.example)", "port=22", "*abc* NOT *def*", "* | count"] {
+        let summary = rig.search(request(query)).await.summary;
+        let gaps = Vec::from_iter(summary.uncovered.iter().map(|it| (&*it.source, it.to, &*it.reason)));
+        assert_eq!(gaps, [("old", until, PASSED_OVER)], "{query}");
+        assert_eq!(reasons(&rig, SearchRequest { from: Some(until), ..request(query) }).await, [""; 0]);
     }
-    let sweep = SweepRequest {
-        indicators: vec!["192.0.2.77".into()],
-        sources: sources.clone(),
-        ..Default::default()
-    };
-    assert_eq!(Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await.summary.warnings.len(), 1);
+    for spared in ["192.0.2.78", "*katz*", "*katz* OR 4688"] {
+        assert_eq!(reasons(&rig, request(spared)).await, [""; 0], "{spared}");
+        assert_eq!(reasons(&rig, SearchRequest { to: Some(until), ..request(spared) }).await, [PASSED_OVER]);
+    }
+    let sweep = SweepRequest { indicators: vec!["a.example".into()], ..Default::default() };
+    assert_eq!(
+        Answer::of(rig.nodes[0].searcher.sweep(sweep).await.unwrap()).await.summary.uncovered.len(),
+        1
+    );
     rig.commit(Command::CountReindexing { source, as_of: last_pass - 1, files: 0 }).await;
-    assert_eq!(warnings(request("annabel")).await.len(), 1, "a count from before the pass has ended it");
+    assert_eq!(reasons(&rig, request("nobody")).await.len(), 1, "a count from before the pass has ended it");
     rig.commit(Command::CountReindexing { source, as_of: last_pass, files: 0 }).await;
-    assert_eq!(warnings(request("annabel")).await, [""; 0]);
+    assert_eq!(reasons(&rig, request("nobody")).await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_times_of_marked_files_are_a_gap_until_their_order_is_done() {
+    let rig = unsurveyed(&LOGS[2..], Setup::default()).await;
+    skip_last_pass(&rig).await;
+    let (source, snapshot) = (rig.source("old"), rig.nodes[0].catalog.confirmed().await.unwrap());
+    let order = snapshot.source(source).unwrap().reindexing.awaited_survey().unwrap();
+    let marked =
+        ["2026-02-01T10:00:00Z", "2026-02-01T12:00:00Z"].map(|it| TimeRange::at(it.parse().unwrap()));
+    let found = Survey { has_marked: true, ..Survey::default() };
+    rig.commit(Command::EndSurveyWithTimes {
+        source,
+        order,
+        found,
+        marked: marked.into(),
+        formless_until: None,
+    })
+    .await;
+    let gaps = async || {
+        let of = async |hour| reasons(&rig, in_hour("nobody", hour)).await.len();
+        [of(10).await, of(11).await, of(12).await]
+    };
+    assert_eq!(gaps().await, [1, 0, 1]);
+    rig.commit(Command::BoundMarked { source, order, marked: marked[..1].into() }).await;
+    assert_eq!(gaps().await, [1, 0, 0]);
+    end_the_upgrade(&rig).await;
+    assert_eq!(gaps().await, [0; 3]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn only_an_order_for_all_times_takes_the_place_of_the_last_pass() {
     let rig = unsurveyed(&LOGS, Setup::default()).await;
+    skip_last_pass(&rig).await;
     end_the_survey(&rig, Survey::default()).await;
     let warns = async |request| {
-        rig.search(request).await.summary.warnings.iter().any(|it| it.contains("last read by 0.4.0"))
+        rig.search(request).await.summary.warnings.iter().any(|it| it.contains("indexed by 0.4.0"))
     };
     let from = "2999-01-01T00:00:00Z".parse().ok();
     assert!(warns(request("absent")).await && !warns(SearchRequest { from, ..request("absent") }).await);
@@ -405,7 +444,9 @@ async fn a_second_look_at_many_small_files_is_cut_off() {
 #[tokio::test(start_paused = true)]
 async fn while_format_five_is_in_force_answers_say_so() {
     let rig = with_new_nodes(&LOGS, Setup::default()).await;
-    assert!(rig.search(request("mallory")).await.summary.warnings.iter().any(|it| it.contains("0.4.0")));
+    assert!(
+        rig.search(request("mallory")).await.summary.warnings.iter().any(|it| it.contains("earlier release"))
+    );
 }
 
 #[tokio::test(start_paused = true)]

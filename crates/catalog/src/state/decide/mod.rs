@@ -214,6 +214,15 @@ impl<'a> Draft<'a> {
             &Command::EndSurvey { source, order, found } => {
                 return self.change_source(source, |state, _| state.reindexing.end_survey(order, found));
             }
+            &Command::EndSurveyWithTimes { source, order, found, ref marked, formless_until } => {
+                return self.change_source(source, |SourceState { reindexing, .. }, _| {
+                    reindexing.note_times_of_survey(order, marked, formless_until);
+                    reindexing.end_survey(order, found);
+                });
+            }
+            &Command::BoundMarked { source, order, ref marked } => {
+                return self.change_source(source, |it, _| it.reindexing.bound_marked(order, marked));
+            }
             &Command::BoundPassedOver { source, last_pass, until } => {
                 return self.change_source(source, |it, _| it.reindexing.bound_passed_over(last_pass, until));
             }

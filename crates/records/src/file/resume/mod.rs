@@ -16,9 +16,9 @@ use crate::time::{Habits, Inherited, TimeSettings};
 use crate::{ReadError, Sections};
 
 /// The first byte of a resume point. `older` has those of earlier releases.
-const FORMAT: u8 = 14;
+const FORMAT: u8 = 16;
 /// The same where `owned` is not empty, so that counting need not decode the others.
-const PART_FORMAT: u8 = 15;
+const PART_FORMAT: u8 = 17;
 
 /// The contents of `BlockInfo::resume`.
 pub(crate) struct Resume {

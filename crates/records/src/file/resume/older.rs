@@ -24,11 +24,18 @@ const FOURTH_FORMAT: u8 = 9;
 const FOURTH_PART_FORMAT: u8 = 10;
 const FIFTH_FORMAT: u8 = 12;
 const FIFTH_PART_FORMAT: u8 = 13;
+const SIXTH_FORMAT: u8 = 14;
+const SIXTH_PART_FORMAT: u8 = 15;
 
 pub(super) fn is_of_a_part(format: u8) -> bool {
     matches!(
         format,
-        FIRST_PART_FORMAT | SECOND_PART_FORMAT | THIRD_PART_FORMAT | FOURTH_PART_FORMAT | FIFTH_PART_FORMAT
+        FIRST_PART_FORMAT
+            | SECOND_PART_FORMAT
+            | THIRD_PART_FORMAT
+            | FOURTH_PART_FORMAT
+            | FIFTH_PART_FORMAT
+            | SIXTH_PART_FORMAT
     )
 }
 
@@ -50,7 +57,9 @@ pub(super) fn encode(resume: &Resume) -> Option<postcard::Result<Vec<u8>>> {
         (Edition::Fourth, false) => to_extend(&all, vec![FOURTH_PART_FORMAT]),
         (Edition::Fifth, true) => to_extend(&all, vec![FIFTH_FORMAT]),
         (Edition::Fifth, false) => to_extend(&all, vec![FIFTH_PART_FORMAT]),
-        (Edition::Sixth, _) => return None,
+        (Edition::Sixth, true) => to_extend(&all, vec![SIXTH_FORMAT]),
+        (Edition::Sixth, false) => to_extend(&all, vec![SIXTH_PART_FORMAT]),
+        (Edition::Seventh, _) => return None,
     })
 }
 
@@ -67,6 +76,7 @@ pub(super) fn decode(format: u8, bytes: &[u8]) -> Option<postcard::Result<Resume
         THIRD_PART_FORMAT => from_bytes(bytes).map(third),
         FOURTH_FORMAT | FOURTH_PART_FORMAT => Resume::with_all_parts(Edition::Fourth, bytes),
         FIFTH_FORMAT | FIFTH_PART_FORMAT => Resume::with_all_parts(Edition::Fifth, bytes),
+        SIXTH_FORMAT | SIXTH_PART_FORMAT => Resume::with_all_parts(Edition::Sixth, bytes),
         _ => return None,
     })
 }

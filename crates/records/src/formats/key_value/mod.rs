@@ -107,7 +107,9 @@ pub(super) fn each_pair<'a>(
             let line =
                 whole.get(start..parted_until).map(|it| &it[..find_near(b'\r', it).unwrap_or(it.len())]);
             let (value, length) = match edition.has(Change::WholeValuesOfPairs) {
-                true => whole_value(line.unwrap_or(rest), opener, |at| brackets.are_open(whole, start + at)),
+                true => whole_value(line.unwrap_or(rest), opener, edition, |at| {
+                    brackets.are_open(whole, start + at)
+                }),
                 false => {
                     value(rest, |at| matches!((opener, rest[at]), (Some(b'('), b')') | (Some(b'['), b']')))
                 }
@@ -187,15 +189,22 @@ impl OpenBrackets {
 fn whole_value(
     text: &[u8],
     opener: Option<u8>,
+    edition: Edition,
     mut is_in_brackets: impl FnMut(usize) -> bool,
 ) -> (PairValue<'_>, usize) {
     let mut own = OpenBrackets::default();
-    let (found, length) = value(text, |at| {
+    let (mut found, mut length) = value(text, |at| {
         let is_last = text.get(at + 1).is_none_or(|next| !next.is_ascii_alphanumeric());
         !own.are_open(text, at) && (is_last || matches!(opener, Some(b'(' | b'['))) && is_in_brackets(at)
     });
-    let is_closed =
-        found.may_have_escapes && text.get(length).is_none_or(|next| b" \t\n,;|)]}'\x1d".contains(next));
+    let knows_crlf = edition.has(Change::PairsEndAtCrlf);
+    if knows_crlf && found.bytes.len() == length && text.get(length) == Some(&b'\n') {
+        length -= found.bytes.iter().rev().take_while(|&&byte| byte == b'\r').count();
+        found.bytes = &text[..length];
+    }
+    let is_closed = found.may_have_escapes
+        && (text.get(length).is_none_or(|next| b" \t\n,;|)]}'\x1d".contains(next))
+            || knows_crlf && text[length..].starts_with(b"\r\n"));
     match found.bytes {
         [b'{' | b'[', ..] if let Some(json) = json_value(text).filter(|&(_, whole)| whole > length) => json,
         _ if text.starts_with(b"\"") && !is_closed => {
