@@ -13,8 +13,6 @@ use crate::lines::BlockLines;
 use crate::piece::Piece;
 use crate::{GapCode, GapReason, Purposes};
 
-/// Roughly what a piece takes in a message.
-pub const PIECE_BYTES: usize = 256;
 
 /// A slice's table grows beyond this only in a process that its node has made room for.
 pub const USUAL_TABLE_BYTES: usize = 48 << 20;
@@ -164,7 +162,7 @@ impl Outcome {
     }
 
     pub fn next_bytes(&self) -> usize {
-        self.next.len() * PIECE_BYTES
+        self.next.iter().map(Piece::memory_bytes).sum()
     }
 
     pub fn see(

@@ -1,12 +1,16 @@
 //! The units of a search's work. Doing a piece gives findings, and may give further pieces.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use spoor_model::{SegmentId, SourceId, TimeRange};
 use spoor_query::MEMORY_LIMIT;
-use spoor_segment::{BlockSet, Candidate, End, Excerpt};
+use spoor_segment::{BlockSet, Candidate, End, Excerpt, NamedPlans};
 
 use crate::position::Position;
 
+/// What a piece takes in memory, without its lists.
+pub const PIECE_BYTES: usize = 256;
 /// A small block still costs a request, and a worker should have no more of them than it makes at once.
 pub const LEAST_BLOCK_WEIGHT: u64 = 384 << 10;
 /// A block of more holds a giant record.
@@ -45,7 +49,7 @@ pub enum Work {
         /// How many it has in all.
         blocks: u64,
         /// Those of a sweep, or the filters of a search, for which a router has named the segment.
-        indicators: Option<Vec<u32>>,
+        indicators: Option<NamedPlans>,
     },
     /// Probe again for the blocks that were put off: those in zones that end by the end of the piece's time.
     Older {
@@ -65,8 +69,8 @@ pub enum Work {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockRead {
     pub block: Candidate,
-    /// In a sweep, the addresses for which the index has not counted this block. Sorted.
-    pub addresses: Vec<u32>,
+    /// In a sweep, the addresses for which the index has not counted this block.
+    pub addresses: BTreeSet<u32>,
     /// The index has counted its lines, and only their times are wanted.
     pub times_only: bool,
     pub witnesses: Vec<Witness>,
@@ -74,7 +78,7 @@ pub struct BlockRead {
 
 impl From<Candidate> for BlockRead {
     fn from(block: Candidate) -> Self {
-        Self { block, addresses: Vec::new(), times_only: false, witnesses: Vec::new() }
+        Self { block, addresses: BTreeSet::new(), times_only: false, witnesses: Vec::new() }
     }
 }
 
@@ -104,6 +108,7 @@ pub struct Load {
     /// Blocks to look up in a block table.
     pub listed_blocks: u64,
     pub read_weight: u64,
+    pub memory_bytes: usize,
 }
 
 impl Piece {
@@ -158,8 +163,19 @@ impl Piece {
         self.block().map(|block| block.info.file.source)
     }
 
+    /// What it takes while it waits. A sweep's may list many indicators.
+    pub fn memory_bytes(&self) -> usize {
+        let listed = match &self.work {
+            Work::Probe { indicators: Some(named), .. } => named.memory_bytes(),
+            // A tree's nodes may be half empty.
+            Work::Read(read) => 2 * size_of::<u32>() * read.addresses.len() + size_of_val(&read.witnesses[..]),
+            _ => 0,
+        };
+        PIECE_BYTES + listed
+    }
+
     pub fn load(&self) -> Load {
-        let none = Load { weight: self.weight, ..Load::default() };
+        let none = Load { weight: self.weight, memory_bytes: self.memory_bytes(), ..Load::default() };
         match self.work {
             Work::Route(_) => Load { routers: 1, ..none },
             Work::Probe { blocks, ref indicators } => {

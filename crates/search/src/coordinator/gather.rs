@@ -17,8 +17,8 @@ use crate::filters::Verdicts;
 use crate::job::Goal;
 use crate::large_tables::bytes_on_lines;
 use crate::local_node::LocalNode;
-use crate::outcome::{Cause, Done, Outcome, PIECE_BYTES};
-use crate::piece::{LOOKUP_WEIGHT, Load, Piece, Work, cut, probe_weight};
+use crate::outcome::{Cause, Done, Outcome};
+use crate::piece::{LOOKUP_WEIGHT, Load, PIECE_BYTES, Piece, Work, cut, probe_weight};
 use crate::position::Position;
 use crate::protocol::{Lane, MOST_QUICK_WEIGHT, SegmentView, Task, Terms, Vitals};
 use crate::scatter::{Scatter, Settled};
@@ -353,7 +353,7 @@ impl Gather {
         let keepers = Load { routers: self.filtering.bound().is_some().into(), ..Load::default() };
         let probe_window =
             self.pace.probe_window(load + keepers + self.routers.load + self.lookups.load, sampled);
-        let most_reads = MOST_WAITING_READS.min(self.pace.memory / 4 / PIECE_BYTES);
+        let most_read_bytes = (MOST_WAITING_READS * PIECE_BYTES).min(self.pace.memory / 4);
         let lookups_left = load.routers + load.probes + load.listed_blocks + self.lookups.len() as u64;
         let gathers = !self.question.must_scan && self.pace.awaits_full_width(self.reads.len(), lookups_left);
         // Trickling single pieces would cost a call each, so wait until there is room for a fair share.
@@ -363,7 +363,7 @@ impl Gather {
         let mut promised_bytes = taken.most_scanned_bytes;
         while workers > 0.0 {
             let has_room = load.read_weight + self.pace.weight_expected(load) < window;
-            let next_lookup = self.lookups.peek().filter(|_| self.reads.len() < most_reads);
+            let next_lookup = self.lookups.peek().filter(|_| self.reads.load.memory_bytes < most_read_bytes);
             let read_is_next = !gathers
                 && self.reads.len() > 0
                 && (next_lookup.is_none() || self.reads.bound() >= self.lookups.bound());
@@ -568,7 +568,7 @@ impl Gather {
 
     /// The most that its pieces and the slices under way may take.
     pub fn memory_bytes(&self) -> usize {
-        self.flights.occupancy().output_bytes + (self.reads.len() + self.lookups.len()) * PIECE_BYTES
+        self.flights.occupancy().output_bytes + (self.reads.load + self.lookups.load).memory_bytes
     }
 
     /// Without this, a store that is down would cost the full patience once for every wave of slices.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use spoor_catalog::{Catalog, Command, RegisterChange, RegisterUpdate};
 use spoor_model::{ObjectId, SegmentId};
-use spoor_segment::{Named, Router};
+use spoor_segment::{Named, NamedPlans, Router};
 
 use super::question::{Question, Selection};
 use crate::job::Goal;
@@ -21,7 +21,7 @@ impl Question {
 }
 
 /// A segment to probe, and for which of a sweep's indicators if not for all.
-pub type Target = (SegmentId, Option<Vec<u32>>);
+pub type Target = (SegmentId, Option<NamedPlans>);
 
 /// The segments of a query that wait for their router's answer, by router.
 #[derive(Default)]

@@ -78,8 +78,8 @@ impl Membership {
 }
 
 impl Group {
-    /// `members` are in order of ID.
-    pub(super) fn new(router: Option<Arc<Router>>, members: Vec<Member>) -> Arc<Self> {
+    pub(super) fn new(router: Option<Arc<Router>>, mut members: Vec<Member>) -> Arc<Self> {
+        members.sort_by_key(|member| member.id);
         let segments = || members.iter().map(|member| &member.segment);
         let times = Vec::from_iter(segments().map(|segment| segment.meta.time));
         let [mut chosen, mut odd] = [(); 2].map(|()| FixedBitSet::with_capacity(members.len()));

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use spoor_query::text::Address;
 use spoor_query::{Indicator, IndicatorMatcher, Scan, Target, Test};
-use spoor_segment::Plan;
+use spoor_segment::{NamedPlans, Plan};
 use spoor_store::ReadCounters;
 
-use crate::job::{Goal, Job, single_address};
+use crate::job::{Goal, Job};
 use crate::protocol::Terms;
 
 pub struct Compiled {
@@ -85,18 +85,18 @@ impl Compiled {
     }
 
     /// For these indicators, or for all.
-    pub fn sweep_plans(&self, indicators: Option<&[u32]>) -> SweepPlans<'_> {
+    pub fn sweep_plans(&self, indicators: Option<&NamedPlans>) -> SweepPlans<'_> {
         let mut plans = SweepPlans::default();
-        let all = 0..if indicators.is_none() { self.indicators().len() as u32 } else { 0 };
-        for number in all.chain(indicators.into_iter().flatten().copied()) {
-            let filter = self.indicators()[number as usize].to_index_expr();
-            match single_address(&filter).filter(|_| self.job.is_counted_by_index()) {
+        let all = || (0..self.indicators().len() as u32).collect();
+        for number in indicators.map_or_else(all, NamedPlans::rising) {
+            let filter = || self.indicators()[number as usize].to_index_expr();
+            match self.counted_address(Some(number)) {
                 Some(address) => {
                     plans.addresses.push(address);
                     plans.address_indicators.push(number);
                 }
                 // A routed probe has few, which are not worth planning all the others for.
-                None if indicators.is_some() => plans.plans.push(Cow::Owned(Plan::new(&filter))),
+                None if indicators.is_some() => plans.plans.push(Cow::Owned(Plan::new(&filter()))),
                 None => plans.plans.push(Cow::Borrowed(&self.plans()[number as usize])),
             }
         }
@@ -128,16 +128,14 @@ impl Compiled {
         })
     }
 
-    pub fn is_address(&self, indicator: u32) -> bool {
-        matches!(self.indicators()[indicator as usize].target, Target::Network(network) if network.is_single())
-            && self.job.is_counted_by_index()
-    }
-
-    /// The address that the index counts: a sweep's indicator, or else the whole query.
+    /// The address that the index counts: a sweep's indicator, or else the whole query. Any other is counted in blocks.
     pub fn counted_address(&self, indicator: Option<u32>) -> Option<Address> {
         match (&self.job.goal, indicator) {
             (Goal::Aggregate { counted_address, .. }, _) => *counted_address,
-            (_, indicator) => single_address(&self.indicators().get(indicator? as usize)?.to_index_expr()),
+            (_, indicator) => match self.indicators().get(indicator? as usize)?.target {
+                Target::Network(it) if it.is_single() && self.job.is_counted_by_index() => Some(it.first()),
+                _ => None,
+            },
         }
     }
 

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use spoor_model::{SegmentMeta, TimeRange};
 use spoor_query::text::Address;
 use spoor_query::{Function, Input, Key, Origin, Partial, Pipeline};
-use spoor_segment::{BlockSet, Scope, SegmentError, SegmentReader, Sightings, ZONE_BLOCKS, Zone};
+use spoor_segment::{BlockSet, NamedPlans, Scope, SegmentError, SegmentReader, Sightings, ZONE_BLOCKS, Zone};
 use spoor_store::Reader;
 
 use super::compiled::{Compiled, SweepPlans};
@@ -76,13 +76,13 @@ impl<'a> Lookup<'a> {
                 lookup.hand_out(zones, batch).await?;
             }
             Work::Outermost(ref witness) => lookup.outermost(witness).await?,
-            Work::Probe { ref indicators, .. } => lookup.probe(indicators.as_deref(), index).await?,
+            Work::Probe { ref indicators, .. } => lookup.probe(indicators.as_ref(), index).await?,
             Work::Route(_) | Work::Read(_) => unreachable!("they have no segment's record"),
         }
         Ok((lookup.outcome, lookup.to_read_here))
     }
 
-    async fn probe(&mut self, indicators: Option<&[u32]>, index: &Reader) -> Result<(), SegmentError> {
+    async fn probe(&mut self, indicators: Option<&NamedPlans>, index: &Reader) -> Result<(), SegmentError> {
         let mut before_rows = None;
         match self.compiled.job.goal {
             Goal::Aggregate { counted_address: Some(address), ref pipeline } => match pipeline {

@@ -218,8 +218,8 @@ impl<'a> Sifter<'a> {
     ) {
         let matcher = self.compiled.indicator_matcher();
         let is_wanted = |indicator: &u32| {
-            read.addresses.binary_search(indicator).is_ok()
-                || !read.times_only && !self.compiled.is_address(*indicator)
+            read.addresses.contains(indicator)
+                || !read.times_only && self.compiled.counted_address(Some(*indicator)).is_none()
         };
         let lines = u64::from(!read.times_only);
         for raw in block.records() {

@@ -20,7 +20,7 @@ impl<'a> SightingReads<'a> {
         Self { segment, by_block: BTreeMap::new() }
     }
 
-    /// A sweep gives the address's place among its indicators, in rising order.
+    /// A sweep gives the address's place among its indicators.
     pub fn add(&mut self, sightings: Sightings, scope: &Scope, indicator: Option<u32>) {
         self.add_blocks(sightings.unread, indicator, false);
         for (end, number) in sightings.witnesses {

@@ -129,6 +129,31 @@ async fn a_router_with_one_damaged_object_goes_on_serving_the_keys_of_the_others
     assert!((1..30).contains(&unrouted), "{unrouted} with {} objects", router.objects().len());
 }
 
+/// The addresses of the damaged object stand for every member, and lie among those that the router still names.
+#[tokio::test(start_paused = true)]
+async fn a_sweep_past_a_damaged_object_counts_the_blocks_that_its_bound_cuts() {
+    let mut rig = Rig::new(2).await;
+    let address = |n: u64| format!("{}.{}.0.1", 1 + n * 83 % 200, n % 7);
+    let spread = |entry: Entry| Entry { address: address(entry.record), ..entry };
+    let files = (0..20).map(|n| vec![file(n, 200, 0..100).into_iter().map(spread).collect()]);
+    let metas = rig.publish(files.collect()).await;
+    let router = rig.route_in_parts(Some(2000), &metas).await;
+    let indicators = Vec::from_iter((1..=200).map(address));
+    let lines_of = |it: &String| scan(&rig.entries, |entry| entry.address == *it && entry.second >= 50).len();
+    let expected = Vec::from_iter(indicators.iter().map(|it| lines_of(it) as u64));
+    assert!(router.objects().len() > 16);
+    // Past 16 of them the router is dropped.
+    for object in router.objects() {
+        let path = object_path(&format!("index/{}", object.key(ObjectKind::Blob)));
+        rig.bucket.put(&path, vec![0; 4096].into()).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let asked = SweepRequest { indicators: indicators.clone(), from: Some(at(50)), ..Default::default() };
+        let answer = Answer::of(rig.nodes[0].searcher.sweep(asked).await.unwrap()).await;
+        let count = |event: &Event| if let Event::Indicator(it) = event { Some(it.count) } else { None };
+        assert_eq!(Vec::from_iter(answer.events.iter().filter_map(count)), expected);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn when_the_store_is_down_the_members_of_a_router_are_a_gap() {
     let mut rig = Rig::new(1).await;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::ObjectId;
 use spoor_store::Reader;
 
+use super::named::Named;
 use super::page::{PAGE_BYTES, find};
 use super::position::{Line, Position, locate};
 use super::route::{Answers, Members, Route};
@@ -19,8 +20,6 @@ const NAMED_MAX: usize = 1 << 20;
 const MANY_MEMBERS: u32 = 256;
 /// The read may be at fault, and not the object.
 const TRIES_OF_A_DAMAGED_PART: usize = 3;
-/// In place of a member, since format 5 fixes the shape of an answer. Only a wide router has it.
-const DAMAGED_PARTS: usize = usize::MAX;
 
 /// As much of a router's record as some plans need. The whole can be some megabytes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,32 +57,6 @@ impl Form {
             Self::Wide(generation, _) => Line::wide(*generation),
         };
         Route::new(plan, line, wanted)
-    }
-}
-
-/// The plans that each member must be probed for. A member that is named for none holds no match.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Named {
-    /// Those that the router cannot narrow.
-    everywhere: Vec<u32>,
-    by_member: BTreeMap<usize, Vec<u32>>,
-}
-
-impl Named {
-    /// Their places among the plans that were asked about.
-    pub fn plans_of(&self, member: usize) -> Vec<u32> {
-        self.by_member.get(&member).into_iter().flatten().chain(&self.everywhere).copied().collect()
-    }
-
-    /// Those that have any, rising. None if all do.
-    pub fn members(&self) -> Option<impl Iterator<Item = usize>> {
-        self.everywhere.is_empty().then(|| self.by_member.range(..DAMAGED_PARTS).map(|(member, _)| *member))
-    }
-
-    /// Of the router that was asked. Each plan that needed one of them is named for every member.
-    pub fn damaged_objects(&self, router: &Router) -> Vec<ObjectId> {
-        let parts = self.by_member.get(&DAMAGED_PARTS).into_iter().flatten();
-        parts.filter_map(|&at| router.objects.get(at as usize).copied()).collect()
     }
 }
 
@@ -127,19 +100,18 @@ impl Excerpt {
         routes.iter().flatten().for_each(|route| route.further_keys(&answers, &mut further));
         self.look_up_around_damage(&fetcher, further, &mut answers, &mut damaged).await?;
 
-        let (mut named, mut total) = (Named::default(), 0);
+        let (mut everywhere, mut by_member, mut total) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), 0);
         for (plan, route) in (0..).zip(routes) {
             let members = route.and_then(|route| route.members(&answers));
             match members.filter(|members| total < NAMED_MAX || members.len() < MANY_MEMBERS) {
-                None => named.everywhere.push(plan),
+                None => everywhere.push(plan),
                 Some(members) => {
                     total += members.len() as usize;
-                    members.iter().for_each(|at| named.by_member.entry(at).or_default().push(plan))
+                    members.iter().for_each(|at| by_member.entry(at).or_default().push(plan))
                 }
             }
         }
-        named.by_member.extend((!damaged.is_empty()).then_some((DAMAGED_PARTS, damaged)));
-        Ok(named)
+        Ok(Named::new(everywhere, by_member, damaged))
     }
 
     /// A key whose part is damaged, or is not in the excerpt, gets no answer and so stands for every member.

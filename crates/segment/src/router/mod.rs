@@ -10,6 +10,7 @@ mod ask;
 mod build;
 mod filter;
 mod keys;
+mod named;
 mod page;
 mod position;
 mod route;
@@ -17,7 +18,8 @@ mod wide;
 
 use std::collections::BTreeSet;
 
-pub use ask::{Excerpt, Named};
+pub use ask::Excerpt;
+pub use named::{Named, NamedPlans};
 pub use build::RouterPlan;
 pub use filter::{FilterSize, KeyFilter, SoughtKeys};
 use serde::{Deserialize, Serialize};

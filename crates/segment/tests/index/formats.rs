@@ -59,7 +59,7 @@ async fn only_blocks_of_the_sixth_reading_make_a_segment_of_format_4_and_no_mix_
             let named = router.whole(99).ask(&bucket.reader, &plans).await.unwrap();
             let mut found = vec![BTreeSet::new(); filters.len()];
             for (member, meta) in segments.iter().enumerate() {
-                for at in named.plans_of(member).into_iter().map(|at| at as usize) {
+                for at in named.plans_of(member).rising().into_iter().map(|at| at as usize) {
                     found[at].extend(hunt(&bucket, meta, &files, &filters[at]).await.0);
                 }
             }

@@ -9,6 +9,7 @@ mod never_too_few;
 mod released_bytes;
 mod requests;
 mod router;
+mod router_limits;
 mod sections;
 mod sightings;
 mod summaries;

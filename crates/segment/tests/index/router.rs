@@ -55,10 +55,10 @@ async fn every_member_with_a_match_is_named() {
             });
         }
         for (member, file) in files.chunks(1).enumerate() {
-            let named = together.plans_of(member);
+            let named = together.plans_of(member).rising();
             for (at, lines) in scan(file, &filters, &Scope::ALL).iter().enumerate() {
                 let is_named = named.contains(&(at as u32))
-                    && alone[at].as_ref().is_none_or(|named| named.plans_of(member) == [0]);
+                    && alone[at].as_ref().is_none_or(|named| named.plans_of(member).rising() == [0]);
                 assert!(is_named || lines.is_empty(), "{:?}", filters[at]);
                 excluded += usize::from(!is_named);
                 matching += usize::from(!lines.is_empty());

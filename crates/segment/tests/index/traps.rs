@@ -102,7 +102,7 @@ async fn stored_segments_still_answer_and_merge_only_with_their_like() {
     let wide = crate::wide_router::of(&old).build(&bucket, &mut Texts::new(1)).await.unwrap();
     for router in [router, wide] {
         let named = router.excerpt(&plans, 2).unwrap().ask(&bucket.reader, &plans).await.unwrap();
-        assert_eq!([0, 1].map(|member| named.plans_of(member)), [[0, 1, 2, 3]; 2]);
+        assert_eq!([0, 1].map(|member| named.plans_of(member).rising()), [[0, 1, 2, 3]; 2]);
     }
 }
 

@@ -43,7 +43,7 @@ impl Routing<'_> {
 /// For each of the `members`, the plans that it is named for.
 async fn named(bucket: &Bucket, router: &Router, members: &[SegmentMeta], plans: &[Plan]) -> Vec<Vec<u32>> {
     let named = ask(bucket, router, plans).await.unwrap();
-    members.iter().map(|meta| named.plans_of(place(router, meta.id))).collect()
+    members.iter().map(|meta| named.plans_of(place(router, meta.id)).rising()).collect()
 }
 
 fn place(router: &Router, member: SegmentId) -> usize {
@@ -102,8 +102,8 @@ async fn every_member_with_a_match_is_named_after_any_merges_of_routers() {
         for (meta, files) in &members[2..] {
             let member = place(router, meta.id);
             for (at, lines) in scan(files, &filters, &Scope::ALL).iter().enumerate() {
-                let is_named = together.plans_of(member).contains(&(at as u32))
-                    && alone[at].as_ref().is_none_or(|named| named.plans_of(member) == [0]);
+                let is_named = together.plans_of(member).rising().contains(&(at as u32))
+                    && alone[at].as_ref().is_none_or(|named| named.plans_of(member).rising() == [0]);
                 assert!(is_named || lines.is_empty(), "seed {seed}: {:?}", filters[at]);
                 excluded += usize::from(!is_named);
                 matching += usize::from(!lines.is_empty());

@@ -31,7 +31,7 @@ pub async fn check_routers(world: &World, node: &Node, snapshot: &Snapshot) -> R
         bail!(SegmentError::Read(ReadError::Missing));
     }
     for (place, found) in probed {
-        let named = named.plans_of(place);
+        let named = named.plans_of(place).rising();
         for ((number, blocks), user) in (0..).zip(found).zip(&users) {
             ensure!(blocks.is_empty() || named.contains(&number), "a router hides the lines of {user}");
         }
