@@ -151,7 +151,7 @@ impl Display for LineStep {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         match self {
             Self::Add(addition) => addition.fmt(f),
-            Self::Where(filter) => write!(f, "where {filter}"),
+            Self::Where(filter) | Self::EitherWay(filter) => write!(f, "where {filter}"),
         }
     }
 }

@@ -40,29 +40,6 @@ impl Expr {
         Self::any([Self::Leaf(Leaf { field, test })].into_iter().chain(composed))
     }
 
-    /// What a search or a rule with this condition finds: a reading can find a line and never exclude one. An intruder
-    /// could else name a file `trusted%2Eexe`, and have a filter excuse it for what it says once decoded.
-    pub fn or_as_written(self) -> Self {
-        if !self.has_negation() {
-            return self;
-        }
-        if let steps @ [_, ..] = self.steps() {
-            // A filter must still end with its additions. Conditions on them are judged together with the others.
-            let additions = Vec::from_iter(LineStep::additions(steps).cloned().map(LineStep::Add));
-            let conditions = if additions == steps { self.before_steps().into_owned() } else { self };
-            return Self::all([conditions.in_either_reading(), Self::anywhere(Test::Steps(additions))]);
-        }
-        self.in_either_reading()
-    }
-
-    fn in_either_reading(self) -> Self {
-        let terms = if let Self::And(terms) = &self { &terms[..] } else { std::slice::from_ref(&self) };
-        let (negating, plain): (Vec<_>, Vec<_>) = terms.iter().cloned().partition(Self::has_negation);
-        // These hold with all readings if they hold with none, and stay where indexes and prefilters look for them.
-        let either = Self::any([Self::all(negating), Self::anywhere(Test::AsWritten(Box::new(self)))]);
-        Self::all(plain.into_iter().chain([either]))
-    }
-
     /// Whether one more value of some field could make it fail.
     pub fn has_negation(&self) -> bool {
         match self {
@@ -136,6 +113,15 @@ impl Expr {
         let mut has_steps = false;
         self.for_each_leaf(&mut |leaf| has_steps |= matches!(leaf.test, Test::Steps(_)));
         has_steps
+    }
+
+    /// Wherever in it they are. The filter of a backtest has the steps of each of its rules.
+    pub fn additions(&self) -> Vec<&Addition> {
+        match self {
+            Self::And(terms) | Self::Or(terms) => terms.iter().flat_map(Self::additions).collect(),
+            Self::Not(inner) | Self::Leaf(Leaf { test: Test::AsWritten(inner), .. }) => inner.additions(),
+            Self::Leaf(_) => LineStep::additions(self.steps()).collect(),
+        }
     }
 
     /// What those stages read.
@@ -278,6 +264,8 @@ pub enum LineStep {
     Add(Addition),
     /// Reads some field that an earlier step added. Any other `where` joins the filter, where the index can use it.
     Where(Expr),
+    /// The filter's own condition, before its steps. It and they must hold together, with all readings or else as written.
+    EitherWay(Expr),
 }
 
 impl LineStep {
@@ -285,8 +273,11 @@ impl LineStep {
         steps.iter().filter_map(|step| if let Self::Add(addition) = step { Some(addition) } else { None })
     }
 
-    fn conditions(steps: &[Self]) -> impl Iterator<Item = &Expr> {
-        steps.iter().filter_map(|step| if let Self::Where(condition) = step { Some(condition) } else { None })
+    pub(crate) fn conditions(steps: &[Self]) -> impl Iterator<Item = &Expr> {
+        steps.iter().filter_map(|step| match step {
+            Self::Where(condition) | Self::EitherWay(condition) => Some(condition),
+            Self::Add(_) => None,
+        })
     }
 
     /// The fields that the steps add, each name with its last slot.

@@ -4,6 +4,7 @@ mod aggregate;
 mod ascii;
 mod compute;
 mod display;
+mod either_way;
 mod expr;
 mod formula;
 mod input;

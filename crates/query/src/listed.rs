@@ -138,8 +138,7 @@ impl Query {
         {
             for step in steps {
                 match step {
-                    // A row is no line, so only plain tests can read it.
-                    RowOperator::Where(it) => *it = it.with_lists(lists).with_each_indicator(Target::to_expr),
+                    RowOperator::Where(it) => *it = it.with_lists(lists),
                     RowOperator::Add(it) => *it = bound(it, lists),
                     _ => {}
                 }
@@ -205,6 +204,7 @@ impl Expr {
             Self::Leaf(Leaf { test: Test::Steps(steps), .. }) => {
                 let replaced = |step: &LineStep| match step {
                     LineStep::Where(condition) => LineStep::Where(condition.replaced(tables, replace)),
+                    LineStep::EitherWay(it) => LineStep::EitherWay(it.replaced(tables, replace)),
                     LineStep::Add(addition) => LineStep::Add(bound(addition, tables)),
                 };
                 Self::anywhere(Test::Steps(steps.iter().map(replaced).collect()))

@@ -189,6 +189,7 @@ fn of_steps(steps: &[LineStep]) -> Required {
                 }
             }
             LineStep::Add(other) => is_in_line.extend(other.names().iter().map(|_| false)),
+            LineStep::EitherWay(_) => {}
             LineStep::Where(condition) => {
                 let mut parts = LineStep::fields(&steps[..at]);
                 parts.retain(|it| matches!(it, Input::Computed { slot, .. } if is_in_line[*slot]));

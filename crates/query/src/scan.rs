@@ -76,7 +76,7 @@ impl Scan {
             if !self.needs_readings {
                 record.leave_undecoded();
             }
-            if self.matcher.matches(&record) {
+            if self.matcher.matches_from(&record, origin) {
                 let context = match &self.computation {
                     Some(computation) => computation.run(&record, origin, &mut buffers.computation)?,
                     None => Some(origin.into()),

@@ -1,6 +1,6 @@
 //! The memory that a query's lookups take for tables that are too large to travel in its job.
 
-use spoor_query::{Addition, Expr, LineStep, Lookup, Pipeline, RowOperator};
+use spoor_query::{Addition, Expr, Lookup, Pipeline, RowOperator};
 
 use crate::SearchError;
 
@@ -12,7 +12,7 @@ fn lookup_in(addition: &Addition) -> Option<&Lookup> {
 }
 
 pub fn lookups_on_lines(filter: &Expr) -> impl Iterator<Item = &Lookup> {
-    LineStep::additions(filter.steps()).filter_map(lookup_in)
+    filter.additions().into_iter().filter_map(lookup_in)
 }
 
 /// The most that a worker reads.

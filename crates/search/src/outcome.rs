@@ -13,7 +13,6 @@ use crate::lines::BlockLines;
 use crate::piece::Piece;
 use crate::{GapCode, GapReason, Purposes};
 
-
 /// A slice's table grows beyond this only in a process that its node has made room for.
 pub const USUAL_TABLE_BYTES: usize = 48 << 20;
 

@@ -168,7 +168,9 @@ impl Piece {
         let listed = match &self.work {
             Work::Probe { indicators: Some(named), .. } => named.memory_bytes(),
             // A tree's nodes may be half empty.
-            Work::Read(read) => 2 * size_of::<u32>() * read.addresses.len() + size_of_val(&read.witnesses[..]),
+            Work::Read(read) => {
+                2 * size_of::<u32>() * read.addresses.len() + size_of_val(&read.witnesses[..])
+            }
             _ => 0,
         };
         PIECE_BYTES + listed

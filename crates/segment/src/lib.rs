@@ -37,7 +37,7 @@ pub use plan::Plan;
 pub use prints::prints_apart;
 pub use read::{End, FEW_BLOCKS, Scope, SegmentReader, Sightings, Zone};
 pub use router::{
-    Excerpt, FilterSize, KeyFilter, Named, NamedPlans, Router, RouterPart, RouterPlan, SoughtKeys, WidePart, WidePlan,
-    WideTask,
+    Excerpt, FilterSize, KeyFilter, Named, NamedPlans, Router, RouterPart, RouterPlan, SoughtKeys, WidePart,
+    WidePlan, WideTask,
 };
 pub use triggers::{Prefixes, Triggers};

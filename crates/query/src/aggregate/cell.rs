@@ -24,8 +24,15 @@ pub(super) enum Cell {
     /// What a measure gives. Unlike a value that may be searched for, it is shown as a number however it is spelt.
     Number(Box<str>),
     Time(Timestamp),
+    /// In a table it may have the nulls and inner lists that keep it in step with others. Those are not [shown](Self::shown).
     List(Box<[Cell]>),
     Null,
+}
+
+pub(super) enum Shown<'a> {
+    /// It is no list.
+    One(&'a Cell),
+    List(Vec<&'a Cell>),
 }
 
 /// One value of an input, borrowed from the record.
@@ -151,12 +158,46 @@ impl Cell {
     pub fn of_value(value: &Value<'_>) -> Self {
         match value {
             Value::Number(number) => Self::number(number),
-            Value::List(elements) => Self::List(elements.iter().map(Self::of_value).collect()),
+            Value::List(_) => Self::of_all(value.elements().map(Self::of_value).collect()),
             _ => {
                 let mut cell = Self::Null;
                 each_scalar(value, &mut |scalar| cell = scalar.to_cell());
                 cell
             }
+        }
+    }
+
+    /// For a table, whose later stages may take its lists in step.
+    pub fn in_step(value: &Value<'_>) -> Self {
+        Self::in_places_of(value, &mut value.elements().map(Self::of_value))
+    }
+
+    /// Takes one of the cells for each of the value's elements.
+    pub fn in_places_of(value: &Value<'_>, cells: &mut impl Iterator<Item = Self>) -> Self {
+        match value {
+            Value::Null => Self::Null,
+            Value::List(places) => {
+                Self::List(places.iter().map(|it| Self::in_places_of(it, cells)).collect())
+            }
+            _ => cells.next().unwrap_or(Self::Null),
+        }
+    }
+
+    /// As it is given, sorted, grouped and tested.
+    pub fn shown(&self) -> Shown<'_> {
+        fn add<'a>(cell: &'a Cell, elements: &mut Vec<&'a Cell>) {
+            match cell {
+                Cell::Null => {}
+                Cell::List(places) => places.iter().for_each(|place| add(place, elements)),
+                _ => elements.push(cell),
+            }
+        }
+        let (Self::List(places), mut elements) = (self, Vec::new()) else { return Shown::One(self) };
+        add(self, &mut elements);
+        match elements[..] {
+            // What `values` gives is a list, even of one.
+            [only] if places.len() > 1 => Shown::One(only),
+            _ => Shown::List(elements),
         }
     }
 
@@ -167,7 +208,7 @@ impl Cell {
                 text.parse().map_or_else(|_| Value::bare(text.as_bytes()), Value::Bool)
             }
             Self::Time(time) => Value::Time(*time),
-            Self::List(cells) => Value::of_all(cells.iter().map(Self::to_value)),
+            Self::List(cells) => Value::in_places(cells.iter().map(Self::to_value)),
             Self::Null => Value::Null,
         }
     }
@@ -186,9 +227,9 @@ impl Cell {
     }
 
     fn rank(&self) -> Rank<'_> {
-        match self {
-            Self::List(cells) => Rank::List(cells.iter().map(Self::rank).collect()),
-            _ => self.as_scalar().map_or(Rank::Null, Scalar::rank),
+        match self.shown() {
+            Shown::List(cells) => Rank::List(cells.into_iter().map(Self::rank).collect()),
+            Shown::One(cell) => cell.as_scalar().map_or(Rank::Null, Scalar::rank),
         }
     }
 
@@ -216,7 +257,10 @@ impl Cell {
             }
             Self::Number(text) => unquoted(text).unwrap_or_else(|| (**text).into()),
             Self::Time(time) => time.to_string().into(),
-            Self::List(cells) => cells.iter().map(Self::to_json).collect(),
+            Self::List(_) => match self.shown() {
+                Shown::One(cell) => cell.to_json(),
+                Shown::List(cells) => cells.into_iter().map(Self::to_json).collect(),
+            },
             Self::Null => Json::Null,
         }
     }

@@ -32,7 +32,7 @@ pub(super) fn add_deltas(
             let Some(previous) = previous else { return Ok(Cell::Null) };
             let pair = [&table.rows[at][column], &table.rows[previous][column]];
             let room = Room::for_line(pair[0].memory_bytes() + pair[1].memory_bytes());
-            Ok(Cell::of_value(&minus.values(&pair, &room)?[0]))
+            Ok(Cell::in_step(&minus.values(&pair, &room)?[0]))
         };
         let differences = read.iter().map(difference).collect::<Result<Vec<_>, TooLarge>>()?;
         let row = &mut table.rows[at];

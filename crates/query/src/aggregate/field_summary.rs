@@ -10,6 +10,7 @@ use super::cell::{Cell, Scalar};
 use super::counted::ValueCount;
 use super::memory::{SLACK, allocation};
 use super::{Table, TooLarge};
+use crate::LineContext;
 use crate::pipeline::FIELD_SUMMARY_COLUMNS;
 
 const VALUES_MAX: usize = 1024;
@@ -65,31 +66,45 @@ impl FieldSummary {
         self.bytes
     }
 
-    pub fn add(&mut self, record: &Record<'_>) -> Result<(), TooLarge> {
+    pub fn add(&mut self, record: &Record<'_>, context: LineContext<'_>) -> Result<(), TooLarge> {
         if self.names.is_crowded() {
             *self.names = FieldNames::default();
         }
         self.records += 1;
         let (Self { fields, bytes, records, names }, nodes) = (self, record.nodes());
-        let add = |node, _: &[u8], path, names: &[spoor_records::FieldName]| {
-            let (kind, text) = (nodes.kind(node), nodes.value(node).bytes);
+        let mut add = |name: &[u8], is_sure: bool, path: u32, kind: Kind, text: &[u8]| {
             let line = || Tally { lines: 1, is_quoted: kind == Kind::String, record: *records };
-            for name in names {
-                let is_listed = name.is_sure && !matches!(kind, Kind::Null | Kind::Object);
-                let field = field(fields, &name.spelling, is_listed, bytes);
-                let (last_record, last_path) = std::mem::replace(&mut field.last_seen, (*records, path));
-                // Where one line has the name at two paths, which is meant depends on how a query spells it.
-                let is_ambiguous = !name.is_sure || last_record == *records && last_path != path;
-                if is_ambiguous || text.len() > VALUE_BYTES_MAX {
-                    field.give_up(bytes);
-                }
-                if kind != Kind::Null {
-                    field.lines.add(line());
-                    field.add_value(text, line(), bytes);
-                }
+            let field = field(fields, name, is_sure && !matches!(kind, Kind::Null | Kind::Object), bytes);
+            let (last_record, last_path) = std::mem::replace(&mut field.last_seen, (*records, path));
+            // Where one line has the name at two paths, which is meant depends on how a query spells it.
+            let is_ambiguous = !is_sure || last_record == *records && last_path != path;
+            if is_ambiguous || text.len() > VALUE_BYTES_MAX {
+                field.give_up(bytes);
+            }
+            if kind != Kind::Null {
+                field.lines.add(line());
+                field.add_value(text, line(), bytes);
             }
         };
-        names.each(nodes, add).ok_or(TooLarge::Names)
+        // Their paths count down from the last, which no record's reach.
+        for (input, path) in context.fields.iter().zip((0..=u32::MAX).rev()) {
+            input.for_each(record, context, |value| {
+                let mut add = |kind, text: &[u8]| add(input.name().as_bytes(), true, path, kind, text);
+                match value {
+                    Scalar::Text { bytes, bare } => {
+                        add(if bare { Kind::Number } else { Kind::String }, bytes)
+                    }
+                    Scalar::Time(time) => add(Kind::String, time.to_string().as_bytes()),
+                }
+            });
+        }
+        let is_hidden = |name: &[u8]| context.fields.iter().any(|it| it.name().as_bytes() == name);
+        let add_own = |node, _: &[u8], path, names: &[spoor_records::FieldName]| {
+            for name in names.iter().filter(|it| !is_hidden(&it.spelling)) {
+                add(&name.spelling, name.is_sure, path, nodes.kind(node), nodes.value(node).bytes);
+            }
+        };
+        names.each(nodes, add_own).ok_or(TooLarge::Names)
     }
 
     pub fn add_counted(&mut self, CountedField { name, lines, is_listed, values }: CountedField<'_>) {

@@ -16,6 +16,7 @@ pub enum Finish {
     Done(FinishedRows),
     /// It goes on once these have been read.
     Lacks(Vec<UnreadChunk>, Unfinished),
+    Cancelled,
 }
 
 impl From<Partial> for Unfinished {
@@ -25,8 +26,21 @@ impl From<Partial> for Unfinished {
 }
 
 impl Unfinished {
-    /// `hold` is told the bytes that later stages have in use, and may refuse them.
-    pub fn advance(self, mut hold: impl FnMut(usize) -> bool) -> Result<Finish, TooLarge> {
+    /// `hold` is told the bytes that later stages have in use, and may refuse them. `is_cancelled` is asked for each row.
+    pub fn advance(
+        self,
+        mut hold: impl FnMut(usize) -> bool,
+        is_cancelled: impl Fn() -> bool,
+    ) -> Result<Finish, TooLarge> {
+        let finish = self.go_on(|bytes| !is_cancelled() && hold(bytes), &is_cancelled);
+        if is_cancelled() { Ok(Finish::Cancelled) } else { finish }
+    }
+
+    fn go_on(
+        self,
+        mut hold: impl FnMut(usize) -> bool,
+        is_cancelled: &impl Fn() -> bool,
+    ) -> Result<Finish, TooLarge> {
         let (mut table, mut steps) = match self.0 {
             Stage::Before(table, steps) => (table, steps),
             Stage::Merged(state) => match *state {
@@ -36,13 +50,13 @@ impl Unfinished {
                 State::Timeline(lines, steps) => (lines.into_table(), steps.into()),
             },
         };
-        while let Some(step) = steps.pop_front() {
+        while let Some(step) = steps.pop_front().filter(|_| !is_cancelled()) {
             let lacking = steps::lacking(&table, &step);
             if !lacking.is_empty() {
                 steps.push_front(step);
                 return Ok(Finish::Lacks(lacking, Self(Stage::Before(table, steps))));
             }
-            table = steps::apply(table, step, &mut hold)?;
+            table = steps::apply(table, step, &mut hold, is_cancelled)?;
         }
         let Table { columns, rows } = table;
         Ok(Finish::Done(Box::new(rows.into_iter().map(move |cells| to_row(&columns, &cells)))))

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{TimeRange, Timestamp};
 use spoor_records::Record;
 
-use super::cell::{Cell, Scalar};
+use super::cell::{Cell, Scalar, Shown};
 use super::counted::{FieldCounts, LineCount, ValueCount};
 use super::measures::Column;
 use super::memory::{SLACK, allocation, fits};
@@ -341,14 +341,16 @@ fn encode(value: Scalar<'_>, out: &mut Vec<u8>) {
 
 /// For a row that must fall in one group, so that a list is one key.
 pub(super) fn encode_cell(cell: &Cell, out: &mut Vec<u8>) {
-    match (cell, cell.as_scalar()) {
-        (_, Some(value)) => encode(value, out),
-        (Cell::List(cells), _) => {
+    match cell.shown() {
+        Shown::List(cells) => {
             out.push(LIST);
-            cells.iter().for_each(|cell| encode_cell(cell, out));
+            cells.into_iter().for_each(|cell| encode_cell(cell, out));
             out.push(NULL);
         }
-        _ => out.push(NULL),
+        Shown::One(cell) => match cell.as_scalar() {
+            Some(value) => encode(value, out),
+            None => out.push(NULL),
+        },
     }
 }
 

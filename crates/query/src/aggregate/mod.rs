@@ -115,7 +115,7 @@ impl Partial {
         match &mut self.state {
             State::Groups(groups, _) => groups.add(record, context, self.limit)?,
             State::Sorted(lines) => lines.add(record, context, self.limit)?,
-            State::Fields(fields, _) => fields.add(record)?,
+            State::Fields(fields, _) => fields.add(record, context)?,
             State::Timeline(lines, _) => lines.add(record, context, self.limit)?,
         }
         self.check_size()
@@ -164,9 +164,10 @@ impl Partial {
 
     /// The table, once every partial has been merged into this one. Its lookups must hold their rows.
     pub fn finish(self) -> Result<FinishedRows, TooLarge> {
-        match Unfinished::from(self).advance(|_| true)? {
+        match Unfinished::from(self).advance(|_| true, || false)? {
             Finish::Done(rows) => Ok(rows),
             Finish::Lacks(..) => unreachable!("only a search binds a table that stays in the store"),
+            Finish::Cancelled => unreachable!("nothing cancels it"),
         }
     }
 

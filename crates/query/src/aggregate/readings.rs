@@ -106,7 +106,7 @@ pub fn exact_field(field: &FieldPath, record: &Record<'_>) -> Json {
 
 /// The same for a computed field, which has one reading.
 pub(super) fn exact_value(value: &compute::Value<'_>) -> Json {
-    let texts = Vec::from_iter(value.elements().iter().filter_map(compute::Value::bytes));
+    let texts = Vec::from_iter(value.elements().filter_map(compute::Value::bytes));
     exactly(&Vec::from_iter(texts.iter().map(|bytes| Value { bytes, kind: Kind::String })))
 }
 

@@ -15,20 +15,23 @@ use crate::{
     UnreadChunk, rehearse,
 };
 
-/// `hold` is asked for the bytes in use whenever they may have grown.
+/// `hold` is asked for the bytes in use whenever they may have grown. Once it is cancelled, any table or error will do.
 pub(super) fn apply(
     mut table: Table,
     step: RowOperator,
     hold: &mut impl FnMut(usize) -> bool,
+    is_cancelled: &impl Fn() -> bool,
 ) -> Result<Table, TooLarge> {
     match step {
         RowOperator::Where(mut filter) => {
             let mut reader = RowReader::default();
-            filter.for_each_leaf(&mut |leaf| reader.lists_all |= leaf.field.is_none());
+            filter.for_each_leaf(&mut |leaf| {
+                reader.lists_all |= leaf.field.is_none() && !matches!(leaf.test, Test::Indicators(_))
+            });
             table.bind(&mut filter);
             let matcher =
                 Matcher::new(&filter.or_as_written()).expect("the parser compiled every regular expression");
-            table.rows.retain(|cells| matcher.matches(&reader.read(cells)));
+            table.rows.retain(|cells| !is_cancelled() && matcher.matches(&reader.read(cells)));
         }
         RowOperator::Sort(order) => {
             let order: Vec<_> =
@@ -60,7 +63,7 @@ pub(super) fn lacking(Table { columns, rows }: &Table, step: &RowOperator) -> Ve
         for row in rows {
             let row = (&columns[..], &row[..]);
             let key = row.read(&lookup.key);
-            key.elements().iter().filter_map(compute::Value::text).for_each(|it| _ = lookup.rows_of(&it));
+            key.elements().filter_map(compute::Value::text).for_each(|it| _ = lookup.rows_of(&it));
         }
     })
 }
@@ -79,7 +82,7 @@ fn add_columns(
         let values = evaluator.values(&(&columns[..], &row[..]), &Room::for_line(bytes(row)))?;
         row.reserve_exact(columns.len() - row.len());
         row.resize(columns.len(), Cell::Null);
-        places.iter().zip(&values).for_each(|(&place, value)| row[place] = Cell::of_value(value));
+        places.iter().zip(&values).for_each(|(&place, value)| row[place] = Cell::in_step(value));
         table_bytes += bytes(row);
         fits(table_bytes, MEMORY_LIMIT)?;
         if !hold(table_bytes) {
@@ -161,6 +164,7 @@ impl Table {
             Expr::Leaf(Leaf { field: Some(name), test: Test::Exists }) => {
                 *condition = Expr::field(self.path_of(name.as_str()), Test::Null).negated()
             }
+            Expr::Leaf(Leaf { test: Test::Indicators(_), .. }) => {}
             Expr::Leaf(leaf) => {
                 let column = leaf.field.as_ref().map(|name| self.path_of(name.as_str()));
                 leaf.field = Some(column.unwrap_or_else(|| row_reader::ALL.into()));
@@ -177,7 +181,7 @@ impl Table {
         let holds_times = |input: &Input| {
             let column = self.position(input.name());
             column.is_some_and(|column| {
-                self.rows.iter().any(|row| row[column].to_value().elements().iter().any(is_time))
+                self.rows.iter().any(|row| row[column].to_value().elements().any(is_time))
             })
         };
         let keys = aggregate.by.iter().map(|key| matches!(key, Key::Value(input) if holds_times(input)));

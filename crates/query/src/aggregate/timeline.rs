@@ -11,6 +11,7 @@ use super::cell::{Cell, Scalar};
 use super::memory::{SLACK, allocation};
 use super::readings::spelt_exactly;
 use super::{Table, TooLarge};
+use crate::compute::{Inputs, Value};
 use crate::{Input, LineContext};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,12 +108,19 @@ impl Timeline {
 
 /// Later stages group by these cells, so names that are not UTF-8 must stay apart.
 fn read(input: &Input, record: &Record<'_>, context: LineContext<'_>) -> Cell {
-    let mut cells = Vec::new();
+    let (line, mut cells) = ((record, context), Vec::new());
+    let list = Some(line.read(input)).filter(|it| matches!(it, Value::List(_)));
     input.for_each(record, context, |value| {
+        if list.is_some() && value.is_empty_array() {
+            return;
+        }
         cells.push(match value {
             Scalar::Text { bytes, bare } => Cell::Text { text: spelt_exactly(bytes).into(), bare },
             Scalar::Time(time) => Cell::Time(time),
         })
     });
-    Cell::of_all(cells)
+    match list {
+        Some(list) => Cell::in_places_of(&list, &mut cells.into_iter()),
+        None => Cell::of_all(cells),
+    }
 }

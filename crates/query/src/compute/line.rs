@@ -2,8 +2,9 @@
 
 use spoor_records::{Kind, Record};
 
+use super::arrays::{in_arrays, written};
 use super::value::{Value, text_of};
-use super::{Captures, Inputs, search_value};
+use super::{Captures, Inputs};
 use crate::Input;
 
 /// Where a record came from, for `@source` and `@file`.
@@ -19,19 +20,24 @@ pub struct LineContext<'a> {
     pub(crate) origin: Origin<'a>,
     /// By the slots of [`Input::Computed`].
     pub(crate) computed: &'a [Value<'static>],
+    /// The computed fields that the line ends up with, each name once.
+    pub(crate) fields: &'a [Input],
 }
 
 impl<'a> From<Origin<'a>> for LineContext<'a> {
     fn from(origin: Origin<'a>) -> Self {
-        Self { origin, computed: &[] }
+        Self { origin, ..Self::default() }
     }
 }
 
 impl Inputs for (&Record<'_>, LineContext<'_>) {
     fn read(&self, input: &Input) -> Value<'_> {
-        let (record, LineContext { origin, computed }) = self;
+        let (record, LineContext { origin, computed, .. }) = self;
         match input {
-            Input::Field(path) => Value::of_all(record.get(path).map(Value::of_field)),
+            Input::Field(path) => {
+                let nodes = record.nodes();
+                in_arrays(nodes, path, record.nodes_at(path), |node| Value::of_field(written(nodes, node)))
+            }
             Input::Time => Value::Time(record.time()),
             Input::Source => Value::of_bytes(origin.source.as_bytes()),
             Input::File => Value::of_bytes(origin.file.as_bytes()),
@@ -45,15 +51,17 @@ impl Inputs for (&Record<'_>, LineContext<'_>) {
     /// decoded, and inside an object.
     fn search(&self, input: &Input, captures: &mut Captures<'_>) {
         let (record, Input::Field(path)) = (self.0, input) else {
-            return search_value(&self.read(input), captures);
+            captures.add_each(&self.read(input));
+            return;
         };
-        let (has_object, mut has_match) = (|| record.get(path).any(|it| it.kind == Kind::Object), false);
+        let (nodes, has_object) = (record.nodes(), || record.get(path).any(|it| it.kind == Kind::Object));
+        let text = |node| match nodes.kind(node) {
+            Kind::Null | Kind::Object => Value::Null,
+            _ => Value::of_bytes(nodes.scalar(node)),
+        };
         // An object's pieces come with the values beside it, which must not be taken twice.
-        if !(captures.takes_all() && has_object()) {
-            for value in record.get(path).filter(|it| !matches!(it.kind, Kind::Null | Kind::Object)) {
-                has_match |= captures.add(&text_of(value.bytes));
-            }
-        }
+        let has_match = !(captures.takes_all() && has_object())
+            && captures.add_each(&in_arrays(nodes, path, record.nodes_at(path), text));
         if !has_match && (record.may_have_readings() || has_object()) {
             let mut texts = record.decoded(path).chain(record.pieces_of(path));
             let _ = texts.any(|bytes| captures.add_reading(&text_of(bytes)));

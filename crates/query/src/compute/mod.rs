@@ -2,11 +2,12 @@
 //!
 //! A formula never fails on a line's content: what cannot be worked out is null. Only its size can stop it.
 
+mod arrays;
 mod captures;
 mod decimal;
 mod functions;
 mod line;
-mod readings;
+mod passes;
 mod room;
 mod value;
 
@@ -19,7 +20,7 @@ use self::captures::Captures;
 use self::functions::{Body, Call, Prepared};
 pub(crate) use self::functions::{Definition, Gives, Takes, time_zone};
 pub use self::line::{LineContext, Origin};
-pub(crate) use self::readings::OtherReadings;
+pub(crate) use self::passes::{Needed, Pass, Passes};
 pub(crate) use self::room::Room;
 pub use self::room::TooMuchComputed;
 pub(crate) use self::value::Value;
@@ -31,13 +32,12 @@ pub(crate) trait Inputs {
 
     /// Offers `parse` the input's texts.
     fn search(&self, input: &Input, captures: &mut Captures<'_>) {
-        search_value(&self.read(input), captures)
+        captures.add_each(&self.read(input));
     }
 }
 
-fn search_value(value: &Value<'_>, captures: &mut Captures<'_>) {
-    value.elements().iter().filter_map(Value::text).for_each(|text| _ = captures.add(&text));
-}
+/// Lists that would lie deeper in each other are joined, which bounds the stack.
+const MOST_LIST_DEPTH: usize = 32;
 
 type Values<'a> = SmallVec<[Value<'a>; 3]>;
 
@@ -85,6 +85,10 @@ impl Evaluator {
         Ok(Self { work, inputs })
     }
 
+    pub fn inputs(&self) -> impl Iterator<Item = &Input> {
+        self.inputs.iter()
+    }
+
     /// One value for each of the addition's names.
     pub fn values(&self, inputs: &impl Inputs, room: &Room) -> Result<Values<'static>, TooMuchComputed> {
         let values = match &self.work {
@@ -111,7 +115,7 @@ fn looked_up(
     room: &Room,
 ) -> Option<Values<'static>> {
     let mut rows = SmallVec::<[_; 2]>::new();
-    for value in inputs.read(&lookup.key).elements().iter().filter_map(Value::text) {
+    for value in inputs.read(&lookup.key).elements().filter_map(Value::text) {
         let found = lookup.rows_of(&value);
         room.take(found.len() * size_of::<usize>())?;
         rows.extend(found);
@@ -121,7 +125,7 @@ fn looked_up(
         cells.sort_unstable();
         cells.dedup();
         room.take(cells.iter().map(|cell| size_of::<Value<'_>>() + cell.len()).sum())?;
-        Some(Value::of_all(cells.into_iter().map(|cell| cell.to_owned().into())))
+        Some(Value::in_places(cells.into_iter().map(|cell| cell.to_owned().into())))
     };
     columns.iter().map(of_column).collect()
 }
@@ -168,14 +172,15 @@ impl Node {
         let call = Call { prepared, room };
         let mut values = arguments.iter().map(|argument| argument.value(inputs, room));
         match definition.body {
-            Body::Each(apply) => in_step(&Values::from_iter(values), |values| {
+            Body::Each(apply) => in_step(&Values::from_iter(values), 0, &|values| {
                 room.take(0).and_then(|()| apply(values, &call)).map_or(Value::Null, |it| charged(it, room))
             }),
             Body::Holds(holds) => {
                 let first = values.next().unwrap_or_default();
                 let (second, call) = (values.next().unwrap_or(Value::Bool(true)), &call);
-                let pairs =
-                    first.elements().iter().flat_map(|a| second.elements().iter().map(move |b| (a, b)));
+                // Without its nulls, which would be gone through again for each of the first's elements.
+                let seconds = SmallVec::<[_; 2]>::from_iter(second.elements());
+                let pairs = first.elements().flat_map(|a| seconds.iter().map(move |b| (a, *b)));
                 settled(pairs.map_while(|(a, b)| call.charge_pair(a, b).map(|()| holds(a, b, call))), true)
                     .unwrap_or_default()
             }
@@ -204,14 +209,23 @@ fn settled(truths: impl Iterator<Item = Option<bool>>, by: bool) -> Option<Value
     are_known?.then_some(Value::Bool(!by))
 }
 
-/// Applies it to the first elements of the lists, then to the second, until one list ends. Other values go with each.
-fn in_step(values: &[Value<'_>], apply: impl Fn(&[Value<'_>]) -> Value<'static>) -> Value<'static> {
+/// Applies it to the first places of the lists, then to the second, until one list ends. Other values go with each.
+fn in_step(
+    values: &[Value<'_>],
+    depth: usize,
+    apply: &impl Fn(&[Value<'_>]) -> Value<'static>,
+) -> Value<'static> {
     if values.iter().any(Value::is_null) {
         return Value::Null;
     }
-    let lengths = values.iter().map(|value| value.elements().len());
-    let Some(shortest) = lengths.filter(|&length| length > 1).min() else { return apply(values) };
-    Value::of_all((0..shortest).map(|at| {
-        apply(&Values::from_iter(values.iter().map(|it| it.elements().get(at).unwrap_or(it).borrowed())))
-    }))
+    let length = |value: &Value<'_>| if let Value::List(places) = value { Some(places.len()) } else { None };
+    let Some(shortest) = values.iter().filter_map(length).min() else { return apply(values) };
+    let all = Value::in_places((0..shortest).map(|at| {
+        let place = values.iter().map(|it| if let Value::List(places) = it { &places[at] } else { it });
+        in_step(&Values::from_iter(place.map(Value::borrowed)), depth + 1, apply)
+    }));
+    match depth {
+        ..MOST_LIST_DEPTH => all,
+        _ => Value::in_places(all.elements().cloned()),
+    }
 }

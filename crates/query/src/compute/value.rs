@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
+use smallvec::SmallVec;
 use spoor_model::Timestamp;
 use spoor_records::Kind;
 
@@ -14,7 +15,7 @@ const STRAY_BYTES: u32 = 0x10_fe00;
 /// Every such character starts with this byte.
 const STRAY_LEAD: u8 = 0xf4;
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Value<'a> {
     #[default]
     Null,
@@ -24,7 +25,8 @@ pub enum Value<'a> {
     /// A number or an object, spelt as its JSON has it.
     Bare(Cow<'a, str>),
     Time(Timestamp),
-    /// Two or more values, none of them null or a list.
+    /// Two or more places, of which at least one has a value. A place may be null or a list, so that lists which come of one
+    /// array stay in step. Whatever shows or tests a list takes only its [elements](Self::elements).
     List(Vec<Value<'a>>),
 }
 
@@ -47,36 +49,51 @@ impl<'a> Value<'a> {
         Self::Text(text_of(bytes))
     }
 
-    /// Null if there is none, and a list if there are several.
-    pub fn of_all(values: impl IntoIterator<Item = Self>) -> Self {
-        let mut values = values.into_iter().filter(|value| !value.is_null());
-        let Some(first) = values.next() else { return Self::Null };
-        let Some(second) = values.next() else { return first };
-        let mut all = Vec::new();
-        for value in [first, second].into_iter().chain(values) {
-            match value {
-                Self::List(elements) => all.extend(elements),
-                single => all.push(single),
-            }
-        }
-        Self::List(all)
+    /// Each keeps its place. Null if none has a value, and a list if there are several places.
+    pub fn in_places(places: impl IntoIterator<Item = Self>) -> Self {
+        let mut places = places.into_iter();
+        let Some(first) = places.next() else { return Self::Null };
+        let Some(second) = places.next() else { return first };
+        let all = Vec::from_iter([first, second].into_iter().chain(places));
+        if all.iter().all(Self::is_null) { Self::Null } else { Self::List(all) }
     }
 
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null)
     }
 
-    pub fn elements(&self) -> &[Self] {
+    /// Its values in order, none of them null or a list.
+    pub fn elements(&self) -> impl Iterator<Item = &Self> {
+        let (mut places, mut around) = (std::slice::from_ref(self).iter(), SmallVec::<[_; 2]>::new());
+        std::iter::from_fn(move || {
+            loop {
+                match places.next() {
+                    None => places = around.pop()?,
+                    Some(Self::Null) => {}
+                    Some(Self::List(inner)) => around.push(std::mem::replace(&mut places, inner.iter())),
+                    value => return value,
+                }
+            }
+        })
+    }
+
+    /// Its element, if it has just one.
+    pub fn only(&self) -> Option<&Self> {
+        let mut elements = self.elements();
+        elements.next().filter(|_| elements.next().is_none())
+    }
+
+    /// With a null in the place of each element that is not kept.
+    pub fn keeping(&self, is_kept: &impl Fn(&Self) -> bool) -> Value<'_> {
         match self {
-            Self::Null => &[],
-            Self::List(elements) => elements,
-            single => std::slice::from_ref(single),
+            Self::List(places) => Value::in_places(places.iter().map(|it| it.keeping(is_kept))),
+            value if !value.is_null() && is_kept(value) => value.borrowed(),
+            _ => Value::Null,
         }
     }
 
-    /// Its elements other than objects.
-    pub fn scalars(&self) -> impl Iterator<Item = &Self> {
-        self.elements().iter().filter(|it| !matches!(it, Self::Bare(json) if json.starts_with('{')))
+    pub fn without_objects(&self) -> Value<'_> {
+        self.keeping(&|it| !matches!(it, Self::Bare(json) if json.starts_with('{')))
     }
 
     pub fn borrowed(&self) -> Value<'_> {
@@ -157,7 +174,7 @@ impl<'a> Value<'a> {
     }
 
     pub fn truth(&self) -> Option<bool> {
-        match self {
+        match self.only()? {
             Self::Bool(truth) => Some(*truth),
             Self::Text(text) if text.eq_ignore_ascii_case("true") => Some(true),
             Self::Text(text) if text.eq_ignore_ascii_case("false") => Some(false),

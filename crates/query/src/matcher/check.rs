@@ -1,6 +1,5 @@
 //! Tests on one piece of text.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use foldhash::HashSet;
@@ -17,7 +16,7 @@ use crate::text::{
     Mac, Number, any_address, dotted_end_of_mapped, find_macs, find_parted_hashes, fold_into,
     host_of_endpoint, may_end_word, may_start_word, parse_address, time_of_milliseconds, word_at,
 };
-use crate::{Comparison, Edge, Pattern, Spellings, Test, TimeUnit, Variation};
+use crate::{Comparison, Edge, Origin, Pattern, Spellings, Test, TimeUnit, Variation};
 
 /// Below this many literals, trying each beats a set, and costs nothing to build.
 const MIN_SET_SIZE: usize = 12;
@@ -26,6 +25,14 @@ const MIN_SET_SIZE: usize = 12;
 pub(super) struct Context<'a> {
     pub buffer: &'a mut Vec<u8>,
     pub spellings: &'a Spellings,
+    pub origin: Origin<'a>,
+}
+
+impl<'a> Context<'a> {
+    /// For tests that cannot read `@source` or `@file`.
+    pub fn without_origin(buffer: &'a mut Vec<u8>, spellings: &'a Spellings) -> Self {
+        Self { buffer, spellings, origin: Origin::default() }
+    }
 }
 
 /// Some text, and its folded form once a check has asked for it.
@@ -37,7 +44,7 @@ pub(super) struct Subject<'a> {
 }
 
 impl<'a> Subject<'a> {
-    pub fn new(text: &'a [u8], Context { buffer, spellings }: &'a mut Context<'_>) -> Self {
+    pub fn new(text: &'a [u8], Context { buffer, spellings, .. }: &'a mut Context<'_>) -> Self {
         Self { text, buffer, is_folded: false, spellings }
     }
 
@@ -47,8 +54,8 @@ impl<'a> Subject<'a> {
 
     /// For a text that was made from this one.
     fn other_passes_any(&self, text: &[u8], checks: &[Check], record: &Record<'_>) -> bool {
-        let mut context = Context { buffer: &mut Vec::new(), spellings: self.spellings };
-        Subject::new(text, &mut context).passes_any(checks, record)
+        Subject::new(text, &mut Context::without_origin(&mut Vec::new(), self.spellings))
+            .passes_any(checks, record)
     }
 
     #[inline]
@@ -332,16 +339,7 @@ pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize, record: &Recor
     !label_began_earlier && !name_goes_on
 }
 
-/// None unless both are numbers or both are times.
-pub(super) fn order(value: &[u8], other: &[u8]) -> Option<Ordering> {
-    match (Number::parse(value.trim_ascii()), Number::parse(other.trim_ascii())) {
-        (Some(value), Some(other)) => Some(value.cmp(&other)),
-        (None, None) => Some(time(value)?.cmp(&time(other)?)),
-        _ => None,
-    }
-}
-
-fn time(text: &[u8]) -> Option<Timestamp> {
+pub(super) fn time(text: &[u8]) -> Option<Timestamp> {
     str::from_utf8(text).ok()?.parse().ok()
 }
 

@@ -2,9 +2,11 @@
 
 mod check;
 mod computation;
+mod condition;
 mod glob;
 mod indicators;
 mod joined;
+mod relation;
 mod sets;
 mod url_part;
 
@@ -19,10 +21,10 @@ pub(crate) use self::check::{compile_regex, is_domain_at};
 pub use self::computation::{Computation, ComputationBuffers};
 use self::indicators::AnyIndicator;
 pub use self::indicators::{IndicatorMatcher, SweepBuffers};
+use self::relation::any_relates;
 pub use self::sets::{Interner, SharedLists};
 pub(crate) use self::sets::{NetworkSet, sought_bytes};
-use crate::text::fold_into;
-use crate::{Edge, Expr, Leaf, Relation, Spellings, Test, UrlPart};
+use crate::{Edge, Expr, Leaf, Origin, Relation, Spellings, Test, UrlPart};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the regular expression /{regex}/ cannot be used: {reason}")]
@@ -93,12 +95,23 @@ impl Matcher {
 
     /// A header is no event, so it is found only by what it says: not by `*` or `NOT x`, which an empty line passes.
     pub fn matches(&self, record: &Record<'_>) -> bool {
-        Spellings::either_way(|spellings| self.matches_with(record, spellings))
+        self.matches_from(record, Origin::default())
+    }
+
+    /// For an expression whose steps may read `@source` or `@file`, as no rule's can.
+    pub(crate) fn matches_from(&self, record: &Record<'_>, origin: Origin<'_>) -> bool {
+        FOLDED.with_borrow_mut(|buffer| {
+            Spellings::either_way(|spellings| {
+                self.matches_in(record, &mut Context { buffer, spellings, origin })
+            })
+        })
     }
 
     /// As [`Self::matches`], for one of several conditions that must hold together.
     pub fn matches_with(&self, record: &Record<'_>, spellings: &Spellings) -> bool {
-        FOLDED.with_borrow_mut(|buffer| self.matches_in(record, &mut Context { buffer, spellings }))
+        FOLDED.with_borrow_mut(|buffer| {
+            self.matches_in(record, &mut Context::without_origin(buffer, spellings))
+        })
     }
 
     fn matches_in(&self, record: &Record<'_>, context: &mut Context<'_>) -> bool {
@@ -113,7 +126,7 @@ impl Matcher {
     }
 
     pub fn holds_with(&self, record: &Record<'_>, spellings: &Spellings) -> bool {
-        FOLDED.with_borrow_mut(|buffer| self.0.holds(record, &mut Context { buffer, spellings }))
+        FOLDED.with_borrow_mut(|buffer| self.0.holds(record, &mut Context::without_origin(buffer, spellings)))
     }
 }
 
@@ -283,19 +296,17 @@ impl Node {
             Self::Null(field) => record.get(field).all(|value| value.kind == Kind::Null),
             Self::FieldRef { field, other, relation, case_sensitive } => {
                 let counts = |value: &Value<'_>| *relation == Relation::Differs || has_text(value);
-                let values = |path| record.get(path).chain(record.shadowed(path)).filter(counts);
-                values(field).any(|value| {
-                    values(other).any(|other| {
-                        relates(value.bytes, *relation, other.bytes, *case_sensitive, context.buffer)
-                    })
-                })
+                let values =
+                    |path| record.get(path).chain(record.shadowed(path)).filter(counts).map(|it| it.bytes);
+                any_relates(values(field), *relation, values(other), *case_sensitive, context.buffer)
             }
             Self::AsWritten(node) => {
                 record.is_decoded() && record.holds_as_written(|record| node.holds(record, context))
             }
             Self::Indicators(indicators) => indicators.is_in(record, context.spellings),
             Self::Since(time) => record.time() >= *time,
-            Self::Steps(computation) => computation.passes(record, context.spellings),
+            // A rule has nobody to refuse, so a line of which too much is made passes: padding must not hide an intruder.
+            Self::Steps(computation) => computation.finds(record, context, &mut Vec::new()) != Ok(false),
             Self::Format(format) => record.formats().any(|it| it == format),
         }
     }
@@ -337,31 +348,5 @@ impl Scope {
                         && record.pieces_of(field).any(passes))
             }
         }
-    }
-}
-
-fn relates(
-    value: &[u8],
-    relation: Relation,
-    other: &[u8],
-    case_sensitive: bool,
-    buffer: &mut Vec<u8>,
-) -> bool {
-    let (value, other) = if case_sensitive {
-        (value, other)
-    } else {
-        buffer.clear();
-        fold_into(value, buffer);
-        let length = buffer.len();
-        fold_into(other, buffer);
-        buffer.split_at(length)
-    };
-    match relation {
-        Relation::Equals => value == other,
-        Relation::Differs => value != other,
-        Relation::Contains => memchr::memmem::find(value, other).is_some(),
-        Relation::StartsWith => value.starts_with(other),
-        Relation::EndsWith => value.ends_with(other),
-        Relation::Order(comparison) => check::order(value, other).is_some_and(|it| comparison.holds(it)),
     }
 }

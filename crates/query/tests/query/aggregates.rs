@@ -325,7 +325,10 @@ fn a_later_aggregate_is_held_to_the_budget() {
     for (stage, refusal) in [("count", None), ("stats max(a), min(a) by a", Some(TooLarge::Budget))] {
         let mut table = empty(&format!("| count by a | {stage}"));
         for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN.into()).unwrap());
-        assert_eq!(spoor_query::Unfinished::from(table).advance(|bytes| bytes < 200_000).err(), refusal);
+        assert_eq!(
+            spoor_query::Unfinished::from(table).advance(|bytes| bytes < 200_000, || false).err(),
+            refusal
+        );
     }
 }
 
@@ -336,6 +339,9 @@ fn the_cells_of_a_wide_table_are_held_to_the_budget() {
         let keys = String::from_iter((0..absent).map(|n| format!(", z{n}")));
         let mut table = empty(&format!("| top 1 a{keys}"));
         for_each_record(lines.as_bytes(), |record| table.add(record, ORIGIN.into()).unwrap());
-        assert_eq!(spoor_query::Unfinished::from(table).advance(|bytes| bytes < 400_000).err(), refusal);
+        assert_eq!(
+            spoor_query::Unfinished::from(table).advance(|bytes| bytes < 400_000, || false).err(),
+            refusal
+        );
     }
 }

@@ -324,3 +324,60 @@ fn only_the_new_stages_and_measures_need_format_6() {
         assert_eq!(parse(&format!("| {stages}")).unwrap().is_past_fifth_format(), is_new, "{stages}");
     }
 }
+
+#[test]
+fn many_flags_cost_no_more_than_their_fields_have_readings() {
+    let fields = Vec::from_iter((0..30).map(|at| format!(r#""f{at}":"C:\\Windows\\net.exe use%20{at}""#)));
+    let line = format!("{{{}}}", fields.join(","));
+    for spread in [0, 1] {
+        let flags = (0..30).map(|at| format!(r#"s{at} = if(contains(f{}, "word{at}"), 1, 0)"#, at * spread));
+        let sum = Vec::from_iter((0..30).map(|at| format!("s{at}"))).join(" + ");
+        let query = format!("| eval {}, score = {sum} | where score >= 3", Vec::from_iter(flags).join(", "));
+        check(&format!("{query} | count"), &line, json!([{ "count": 0 }]));
+        assert!(!fires(&query, &line));
+    }
+}
+
+#[test]
+fn a_pass_keeps_to_one_reading_of_a_field_however_it_is_spelt() {
+    for other in ["url", "URL"] {
+        let query =
+            format!("| eval a = len(url), b = len({other}), c = a - b | where c > 0 OR c < 0 | count");
+        check(&query, r#"{"url":"/a%20b"}"#, json!([{ "count": 0 }]));
+    }
+}
+
+#[test]
+fn lists_stay_in_step_through_every_stage_that_can_leave_a_place_empty() {
+    let line = r#"{"a":[null,"x","y"],"n":["1","-","3"],"s":"k=1 l m=3","e":[{"f":{"g":1}},{"h":"b"},{"f":{"g":3},"h":"c"}]}"#;
+    for (stages, expected) in [
+        ("eval v = concat(a, n)", json!(["x-", "y3"])),
+        ("eval v = concat(e.f.g, e.h)", json!("3c")),
+        ("eval m = tonumber(n) | eval v = concat(a, m)", json!("y3")),
+        (r#"eval v = concat(nullif(a, "x"), n)"#, json!("y3")),
+        (r"parse all s /(?<k>[a-z])(=(?<m>\d))?/ | eval v = concat(k, m)", json!(["k1", "m3"])),
+        ("delta @time | eval v = concat(e.f.g, e.h)", json!("3c")),
+        (
+            r#"count by s | eval l = split(s, " "), m = nullif(l, "l"), v = concat(l, m)"#,
+            json!(["k=1k=1", "m=3m=3"]),
+        ),
+        (r#"count by s | eval v = nullif(split("a b", " "), "a") | where v = "b" AND v != null"#, json!("b")),
+        ("eval v = mvcount(a) * 10 + mvindex(e.f.g, 1)", json!(23)),
+    ] {
+        check(&format!("| {stages} | fields v"), line, json!([{ "v": expected }]));
+    }
+}
+
+#[test]
+fn fieldsummary_has_the_new_fields_in_place_of_those_that_they_hide() {
+    check(
+        &format!(
+            "{PARSE} | eval user = upper(user) | fieldsummary | where field in (user, port) | fields field, top"
+        ),
+        LOGINS,
+        json!([
+            { "field": "user", "top": ["ADMIN", "ORACLE", "ROOT"] },
+            { "field": "port", "top": ["22", "4022", "5022"] },
+        ]),
+    );
+}

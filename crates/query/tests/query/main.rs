@@ -16,6 +16,7 @@ mod language;
 mod later_stages;
 mod list_shapes;
 mod neighbours;
+mod pipelines_model;
 mod planted;
 mod published;
 mod random;

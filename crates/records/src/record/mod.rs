@@ -25,9 +25,6 @@ use crate::table::{Reading, Table};
 use crate::text::Span;
 use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, decode, encodings, time};
 
-/// A value as written, and after each layer of decoding.
-type LayeredValue<'a> = (Value<'a>, Vec<&'a [u8]>);
-
 /// Holds the buffers that parsing reuses. Keep one per thread.
 #[derive(Default)]
 pub struct Parser {
@@ -190,24 +187,15 @@ impl<'a> Record<'a> {
         })
     }
 
-    /// The values of [`Self::get`] and those of [`Self::shadowed`], each with what it says after each layer of decoding.
-    pub fn layers(&self, path: &FieldPath) -> [Vec<LayeredValue<'a>>; 2] {
-        let view = self.view();
-        let with_layers = |index| (view.value(index), view.decoded_value(index).collect());
-        [
-            find(view, path, self.wrapped, self.level).map(with_layers).collect(),
-            self.shadowed_nodes(path).map(with_layers).collect(),
-        ]
-    }
-
     /// Where a wrapper and the record in it both have the path, the values that [`Self::get`] does not give.
     pub fn shadowed<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = Value<'a>> + use<'a, 'p> {
         let view = self.view();
         self.shadowed_nodes(path).map(move |index| view.value(index))
     }
 
+    /// Their positions in [`Self::nodes`].
     #[inline]
-    fn shadowed_nodes<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = usize> + use<'a, 'p> {
+    pub fn shadowed_nodes<'p>(&self, path: &'p FieldPath) -> impl Iterator<Item = usize> + use<'a, 'p> {
         let view = self.view();
         let may_shadow = !view.table.wrappers.is_empty()
             && view.table.edition.has(Change::NamesAtSeveralLevels)

@@ -91,6 +91,18 @@ impl<'a> RecordNodes<'a> {
         HeadedText::at(Span::new(0, bytes.len()), bytes)
     }
 
+    /// The object or the text that it lies in. An array's elements have the array's.
+    #[inline]
+    pub fn parent(&self, index: usize) -> Option<usize> {
+        (self.nodes[index].parent as usize).checked_sub(1)
+    }
+
+    /// Its own name, without parents. An element has its array's.
+    #[inline]
+    pub fn key(&self, index: usize) -> &'a [u8] {
+        self.view.key(&self.nodes[index])
+    }
+
     /// The value of a node that is known to be no object.
     #[inline(always)]
     pub fn scalar(&self, index: usize) -> &'a [u8] {

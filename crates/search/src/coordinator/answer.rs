@@ -8,6 +8,7 @@ use spoor_query::{
     Finish, Indicator, Partial, Pipeline, Rejected, TooLarge, Unfinished, UnreadChunk, Unsettled,
 };
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::merge::Merge;
 use super::session::{Halt, Session};
@@ -16,14 +17,13 @@ use crate::job::{Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Outcome;
 use crate::position::{Carried, Cursor, Position};
-use crate::reading::Readers;
 use crate::schedule::memory::OverBudget;
 use crate::schedule::pace::Demand;
 use crate::{Event, IndicatorReport, SearchError};
 
 /// From their text to a map.
 const PARSED_FIELDS_GROWTH: usize = 6;
-/// A larger one is put in order away from the threads that serve.
+/// A larger one, or one with any later stage, is finished away from the threads that serve.
 const MOST_BYTES_OF_A_QUICK_TABLE: usize = 1 << 20;
 const NOT_READ: &str = "nobody read the answer, and others needed its memory";
 /// Further doubts that were seen get an event each.
@@ -163,14 +163,19 @@ async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt
     session
         .warnings
         .extend(unsettled.filter_map(|(number, it)| Some(it.warning(total.seen.get(&number)?.lines))));
-    let is_quick =
-        total.table_bytes() < MOST_BYTES_OF_A_QUICK_TABLE && Readers::is_quick(&session.question.text);
+    let is_quick = total.table_bytes() < MOST_BYTES_OF_A_QUICK_TABLE && pipeline.steps().is_empty();
+    // However the query ends, this future is dropped, and so stops the work on another thread.
+    let cancelled = CancellationToken::new();
+    let _cancels_when_dropped = cancelled.drop_guard_ref();
     let (held, mut growth) = (total.found_bytes(), session.outlet.ticket.claim.another());
     let (mut chunks, mut chunk_bytes) = (session.outlet.ticket.claim.another(), 0);
     let Some(mut table) = total.partial.map(Unfinished::from) else { return Ok(()) };
     let rows = loop {
-        let advance =
-            move || (table.advance(|bytes| growth.hold(bytes.saturating_sub(held)).is_ok()), growth);
+        let cancelled = cancelled.clone();
+        let advance = move || {
+            let hold = |bytes: usize| growth.hold(bytes.saturating_sub(held)).is_ok();
+            (table.advance(hold, || cancelled.is_cancelled()), growth)
+        };
         let finish;
         (finish, growth) = match is_quick {
             true => advance(),
@@ -178,6 +183,7 @@ async fn rows(session: &mut Session<'_>, pipeline: &Pipeline) -> Result<(), Halt
         };
         match finish.map_err(failed)? {
             Finish::Done(rows) => break rows,
+            Finish::Cancelled => return Err(failed(SearchError::Cancelled)),
             Finish::Lacks(lacking, rest) => {
                 chunk_bytes += lacking.iter().map(UnreadChunk::memory_bytes).sum::<usize>();
                 chunks.hold(chunk_bytes).map_err(|OverBudget| failed(TooLarge::Budget))?;

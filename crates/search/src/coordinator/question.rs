@@ -158,10 +158,13 @@ impl Question {
             if request.is_from_relative { first_from.or(request.from) } else { first_from.max(request.from) };
         let scope = Scope::new(from, request.to, request.sources, request.default_sources)?;
         let scope = Scope { not_before: request.not_before, ..scope };
-        let (filters, filter_of_source) = match (request.filters, query.filter.clone().or_as_written()) {
+        let (mut filters, filter_of_source) = match (request.filters, query.filter.clone().or_as_written()) {
             (None, filter) => (vec![filter], None),
             (Some(by_source), filter) => distinct_filters(by_source, &filter)?,
         };
+        if local.catalog.format() < spoor_catalog::SEVENTH {
+            filters = filters.into_iter().map(Expr::in_sixth_format).collect();
+        }
         let goal = match &query.pipeline {
             Pipeline::Lines { limit, fields } => Goal::Lines(LineGoal {
                 fields: match request.fields {

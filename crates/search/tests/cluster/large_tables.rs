@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::io::Cursor;
 
 use object_store::ObjectStoreExt;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use spoor_lists::Update;
 use spoor_model::ObjectKind;
@@ -83,6 +85,31 @@ async fn lines_and_rows_find_their_rows_also_by_what_another_table_gave() {
     }
     let lines = rig.search(request(&format!("user3x | {both}"))).await;
     lines.assert_exact(&scan(&rig.entries, |it| owner(it).is_some()));
+}
+
+/// There are more lines than rows, so a worker soon stops rehearsing and reads each table whole.
+#[tokio::test(start_paused = true)]
+async fn random_conditions_with_negations_find_what_a_plain_scan_does() {
+    let (mut rig, mut random) = (rig().await, StdRng::seed_from_u64(1));
+    rig.publish(vec![(10..14).map(|n| file(n, 600, 0..1000)).collect()]).await;
+    for _ in 0..12 {
+        let (user, site) =
+            (format!("user{}x", random.random_range(0..20)), ["old-lab", "old-campus", "old7"]);
+        let (site, [is_user, is_site, is_web]) =
+            (site[random.random_range(0..3)], random.random::<[bool; 3]>());
+        let sign = |is| if is { "=" } else { "!=" };
+        let query = format!(
+            "user{}{user} | lookup sites by ip output site | eval from = @source | where site{}\"{site}\" from{}\"web\"",
+            sign(is_user),
+            sign(is_site),
+            sign(is_web),
+        );
+        let is_wanted = |it: &Entry| {
+            [it.user == user, site_of(&it.address, "old") == site, it.source == "web"]
+                == [is_user, is_site, is_web]
+        };
+        rig.search(request(&query)).await.assert_exact(&scan(&rig.entries, is_wanted));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -133,7 +133,10 @@ async fn a_router_with_one_damaged_object_goes_on_serving_the_keys_of_the_others
 #[tokio::test(start_paused = true)]
 async fn a_sweep_past_a_damaged_object_counts_the_blocks_that_its_bound_cuts() {
     let mut rig = Rig::new(2).await;
-    let address = |n: u64| format!("{}.{}.0.1", 1 + n * 83 % 200, n % 7);
+    let address = |n: u64| match n % 2 {
+        0 => format!("{}.{}.0.1", 1 + n * 83 % 200, n % 7),
+        _ => format!("2001:db8:{n:x}::1"),
+    };
     let spread = |entry: Entry| Entry { address: address(entry.record), ..entry };
     let files = (0..20).map(|n| vec![file(n, 200, 0..100).into_iter().map(spread).collect()]);
     let metas = rig.publish(files.collect()).await;

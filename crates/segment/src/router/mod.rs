@@ -19,9 +19,9 @@ mod wide;
 use std::collections::BTreeSet;
 
 pub use ask::Excerpt;
-pub use named::{Named, NamedPlans};
 pub use build::RouterPlan;
 pub use filter::{FilterSize, KeyFilter, SoughtKeys};
+pub use named::{Named, NamedPlans};
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, SegmentId};
 

@@ -7,7 +7,11 @@ use crate::corpus::{Bucket, LogFile, Texts, query, sent};
 use crate::router::{ask, route as route_narrowly, token};
 use crate::wide_router::of;
 
-async fn members(texts: &mut Texts, bucket: &mut Bucket, all: impl Iterator<Item = String>) -> Vec<SegmentMeta> {
+async fn members(
+    texts: &mut Texts,
+    bucket: &mut Bucket,
+    all: impl Iterator<Item = String>,
+) -> Vec<SegmentMeta> {
     let mut members = Vec::new();
     for text in all {
         members.push(bucket.index(&[LogFile::new(&mut texts.0, 0, text.into(), 1 << 20)]).await);
@@ -37,7 +41,8 @@ async fn past_a_million_names_the_common_plans_are_shared_and_stay_in_order_with
         of(&members).build(&bucket, &mut texts).await.unwrap(),
     ];
     let [common, rare] = [token(MEMBERS as u64, 0), token(7, 1)].map(|it| query(&it));
-    for (router, count) in routers.iter().flat_map(|it| [FITTING, FITTING + 1, 2 * FITTING].map(|n| (it, n))) {
+    for (router, count) in routers.iter().flat_map(|it| [FITTING, FITTING + 1, 2 * FITTING].map(|n| (it, n)))
+    {
         let plans = Vec::from_iter(std::iter::repeat_n(&common, count).chain([&rare]).map(Plan::new));
         let named = sent(&ask(&bucket, router, &plans).await.unwrap());
         assert_eq!(named.members().is_some(), count == FITTING);

@@ -31,10 +31,11 @@ pub(super) const ALL: &[Definition] = &[
 ];
 
 fn without(of: &[Value<'_>], call: &Call<'_>) -> Option<Value<'static>> {
-    let is_kept = |value: &&Value<'_>| {
-        !of[1].elements().iter().any(|it| call.charge_pair(value, it).is_none() || value.equals(it))
+    let unwanted = Vec::from_iter(of[1].elements());
+    let is_kept = |value: &Value<'_>| {
+        !unwanted.iter().any(|it| call.charge_pair(value, it).is_none() || value.equals(it))
     };
-    Some(Value::of_all(of[0].elements().iter().filter(is_kept).map(Value::borrowed)).into_owned())
+    Some(of[0].keeping(&is_kept).into_owned())
 }
 
 /// As in `stats`, a number wins over text at either end. So does a time.
@@ -49,17 +50,18 @@ fn extreme(of: &[Value<'_>], wanted: Ordering) -> Option<Value<'static>> {
 }
 
 fn count(of: &[Value<'_>], _: &Call<'_>) -> Option<Value<'static>> {
-    Some(Value::Number((of[0].elements().len() as u64).into()))
+    Some(Value::Number((of[0].elements().count() as u64).into()))
 }
 
 fn element(of: &[Value<'_>], _: &Call<'_>) -> Option<Value<'static>> {
-    let (all, index) = (of[0].elements(), of[1].integer()?);
+    let (all, index) = (Vec::from_iter(of[0].elements()), of[1].only()?.integer()?);
     let at = usize::try_from(if index < 0 { index + all.len() as i64 } else { index }).ok()?;
     Some(all.get(at)?.borrowed().into_owned())
 }
 
 fn join(of: &[Value<'_>], call: &Call<'_>) -> Option<Value<'static>> {
-    let (texts, separator) = (Vec::from_iter(of[0].elements().iter().filter_map(Value::text)), of[1].text()?);
+    let (texts, separator) =
+        (Vec::from_iter(of[0].elements().filter_map(Value::text)), of[1].only()?.text()?);
     call.room.take(texts.len().checked_sub(1)? * separator.len())?;
     Some(texts.join(&separator).into())
 }

@@ -84,7 +84,7 @@ fn split(of: &[Value<'_>], call: &Call<'_>) -> Option<Value<'static>> {
     let (text, separator) = (of[0].text()?, of[1].text()?);
     let pieces = text.split(&*separator).filter(|piece| !(separator.is_empty() && piece.is_empty()));
     let owned = |piece: &str| call.room.take(size_of::<Value<'_>>()).map(|()| piece.to_owned().into());
-    Some(Value::of_all(pieces.map_while(owned)))
+    Some(Value::in_places(pieces.map_while(owned)))
 }
 
 fn from_url(of: &[Value<'_>], _: &Call<'_>) -> Option<Value<'static>> {

@@ -130,7 +130,7 @@ impl IndicatorMatcher {
         });
         Option::as_ref(&matcher).is_none_or(|matcher| {
             Spellings::either_way(|spellings| {
-                matcher.matches_in(record, &mut Context { buffer: &mut Vec::new(), spellings })
+                matcher.matches_in(record, &mut Context::without_origin(&mut Vec::new(), spellings))
             })
         })
     }
@@ -192,7 +192,7 @@ impl AnyIndicator {
             // Its spellings are a part of its search.
             Target::Url(_) => true,
             target => Matcher::new(&target.to_expr())
-                .is_ok_and(|it| it.0.holds(record, &mut Context { buffer: &mut Vec::new(), spellings })),
+                .is_ok_and(|it| it.0.holds(record, &mut Context::without_origin(&mut Vec::new(), spellings))),
         };
         BUFFERS.with_borrow_mut(|buffers| {
             let found = self.matcher.find(record, buffers);

@@ -1,0 +1,11 @@
+# A cited address was counted twice
+
+**Found by** a tester (a model).
+
+**Showed.** An address that stood for many cited URLs had twice its lines in a sweep.
+
+**Cause.** The probe and the reader of blocks each decided whether the index counts an indicator, and differed on a URL that is only a host.
+
+**Fix.** Both ask `Compiled::counted_address`.
+
+**Test.** `an_indicator_is_counted_by_the_index_or_in_blocks_and_never_both` in `search/src/worker/compiled.rs`.
