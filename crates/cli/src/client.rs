@@ -108,8 +108,8 @@ impl Client {
         Call(self.call(Method::PATCH, path).0.json(body), self.clone())
     }
 
-    pub fn put(&self, path: &[&str], text: String) -> Call {
-        Call(self.call(Method::PUT, path).0.body(text), self.clone())
+    pub fn put(&self, path: &[&str], file: impl Into<reqwest::Body>) -> Call {
+        Call(self.call(Method::PUT, path).0.body(file), self.clone())
     }
 
     pub fn delete(&self, path: &[&str]) -> Call {

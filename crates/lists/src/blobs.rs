@@ -6,8 +6,8 @@ use bytes::Bytes;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::Catalog;
-use spoor_model::{Environment, ObjectId, ObjectKind};
-use spoor_store::{Path, ReadError, Reader, object_path, put_immutable};
+use spoor_model::{Environment, ObjectId, ObjectKind, Timestamp};
+use spoor_store::{Path, ReadError, Reader, object_path, put_immutable, store_time};
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -57,6 +57,14 @@ pub(crate) struct Blobs {
 }
 
 impl Blobs {
+    /// A machine whose clock is set to next year must neither empty a list nor date its entries then.
+    pub async fn now(&self) -> Result<Timestamp> {
+        Ok(self
+            .environment
+            .now()
+            .min(store_time(self.reader.store()).await.map_err(ListsError::unavailable)?))
+    }
+
     pub fn new_id(&self) -> ObjectId {
         ObjectId::new(&self.environment, self.catalog.latest().seq())
     }

@@ -5,7 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use spoor_model::{Seq, Timestamp};
-use spoor_query::FeedEntry;
+use spoor_query::{FeedEntry, Target};
 
 /// The same for every spelling of an indicator. Cryptographic, so that no row of a feed can be made to hide another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,11 +15,21 @@ impl EntryId {
     pub const LAST: Self = Self([u8::MAX; _]);
 
     pub fn of(entry: &FeedEntry) -> Self {
-        let encoded = match entry.is_indicator {
-            true => postcard::to_stdvec(&(true, &entry.target)),
+        match (entry.is_indicator, entry.is_key) {
+            (true, _) => Self::of_indicator(&entry.target),
             // Several rows may have one key.
-            false => postcard::to_stdvec(&(false, &entry.target, &entry.text, &entry.row)),
-        };
+            (false, true) => {
+                Self::hash(postcard::to_stdvec(&(false, &entry.target, &entry.text, &entry.row)))
+            }
+            (false, false) => Self::hash(postcard::to_stdvec(&(2u8, &entry.target, &entry.text, &entry.row))),
+        }
+    }
+
+    pub(crate) fn of_indicator(target: &Target) -> Self {
+        Self::hash(postcard::to_stdvec(&(true, target)))
+    }
+
+    fn hash(encoded: postcard::Result<Vec<u8>>) -> Self {
         let digest = Sha256::digest(encoded.expect("plain data always encodes"));
         Self(std::array::from_fn(|at| digest[at]))
     }

@@ -7,6 +7,7 @@
 mod blobs;
 mod entry;
 mod error;
+mod feed;
 mod filter;
 mod in_rules;
 mod large_table;
@@ -16,11 +17,13 @@ mod members;
 mod old_lines;
 mod part;
 mod progress;
+mod turns;
 mod update;
 mod watcher;
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, Seek, SeekFrom};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -34,6 +37,7 @@ use crate::blobs::Blobs;
 pub use crate::entry::{Added, Entry, EntryId, Rank, Second};
 pub use crate::error::ListsError;
 use crate::error::Result;
+pub use crate::feed::{FeedOptions, Format, Header, is_guarded_in_csv, read_entries};
 pub use crate::in_rules::{ListsInRules, Usage};
 pub use crate::large_table::read_chunks;
 pub use crate::limits::Limits;
@@ -42,6 +46,7 @@ use crate::members::MemberCache;
 pub use crate::old_lines::{Found, Hunt, HuntError, OldLine, OldLines, Sightings};
 use crate::part::Part;
 pub use crate::progress::{Progress, Resumes, SummedUp, Unfinished};
+use crate::turns::Turns;
 pub use crate::update::{Changes, Update};
 pub use crate::watcher::{WatchBuffers, Watched, WatchedList, Watcher};
 
@@ -61,6 +66,7 @@ struct Shared {
     /// Why the last try to load it failed.
     trouble: parking_lot::Mutex<Option<ListsError>>,
     members: MemberCache,
+    turns: Turns,
     /// They bound the memory of updates, and keep a few entries from waiting behind millions.
     small_updates: Semaphore,
     large_updates: Semaphore,
@@ -72,6 +78,7 @@ impl Lists {
             watcher: Mutex::default(),
             trouble: parking_lot::Mutex::default(),
             members: MemberCache::default(),
+            turns: Turns::new(catalog.clone()),
             small_updates: Semaphore::new(SMALL_UPDATES_AT_ONCE),
             large_updates: Semaphore::new(1),
         });
@@ -99,9 +106,16 @@ impl Lists {
     ) -> Result<(List, Changes)> {
         let is_large =
             text.seek(SeekFrom::End(0)).map_err(ListsError::unavailable)? > self.limits.whole_text_bytes;
-        let _turn =
-            if is_large { &self.shared.large_updates } else { &self.shared.small_updates }.acquire().await;
-        update::apply(&self.blobs, self.limits, update, text).await
+        let room = if is_large { &self.shared.large_updates } else { &self.shared.small_updates };
+        let (mut attempts, mut damaged_since) = (self.shared.turns.attempts(&update.name), None);
+        loop {
+            attempts.wait().await?;
+            let _room = room.acquire().await;
+            match update::apply(&self.blobs, self.limits, update, text, &mut damaged_since).await? {
+                ControlFlow::Break(outcome) => return Ok(outcome),
+                ControlFlow::Continue(unused) => text = unused,
+            }
+        }
     }
 
     /// Its alerts stay.
@@ -130,8 +144,14 @@ impl Lists {
 
     /// Also gives how many entries that was. A later file may bring them back.
     pub async fn remove_entry(&self, name: &str, text: &str) -> Result<(List, u64)> {
-        let _turn = self.shared.small_updates.acquire().await;
-        update::remove(&self.blobs, self.limits, name, text).await
+        let mut attempts = self.shared.turns.attempts(name);
+        loop {
+            attempts.wait().await?;
+            let _room = self.shared.small_updates.acquire().await;
+            if let Some(outcome) = update::remove(&self.blobs, self.limits, name, text).await? {
+                return Ok(outcome);
+            }
+        }
     }
 
     /// Its entries whose text holds `text`, in any case, in no useful order. One part of the list is in memory at a time.
@@ -149,19 +169,33 @@ impl Lists {
             async move { part.find(&blobs, is_wanted, most).await }
         };
         let each = |found: Vec<(u32, Entry)>| stream::iter(found).map(|(_, entry)| Ok(entry));
-        stream::iter(list.parts).then(of_part).map_ok(each).try_flatten().take(most)
+        stream::iter(Vec::from_iter(list.parts_in_use().cloned()))
+            .then(of_part)
+            .map_ok(each)
+            .try_flatten()
+            .take(most)
     }
 
     /// Removes the entries whose time has come. No I/O unless there may be some.
     pub async fn expire(&self) -> Result<()> {
-        let (snapshot, now) = (self.blobs.catalog.latest(), self.blobs.environment.now());
-        let (_pin, mut outcome) = (self.blobs.catalog.pin(&snapshot), Ok(()));
-        for list in List::all(&snapshot)? {
+        let (now, mut outcome) = (self.blobs.environment.now(), Ok(()));
+        for list in List::all(&self.blobs.catalog.latest())? {
             if list.next_expiry().is_some_and(|time| time <= now) {
-                outcome = outcome.and(update::expire(&self.blobs, self.limits, list).await);
+                outcome = outcome.and(self.expire_in(&list.name).await);
             }
         }
         outcome
+    }
+
+    async fn expire_in(&self, name: &str) -> Result<()> {
+        let mut attempts = self.shared.turns.attempts(name);
+        // Waiting for one list would hold up the others, and it comes round again.
+        let mut is_over = self.shared.turns.is_taken(name).await?;
+        while !is_over {
+            attempts.wait().await?;
+            is_over = update::expire(&self.blobs, self.limits, name).await?;
+        }
+        Ok(())
     }
 
     /// The watched lists as of this snapshot or later. No I/O unless they have changed.

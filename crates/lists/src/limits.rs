@@ -18,7 +18,7 @@ pub struct Limits {
     pub watched_bytes: u64,
     /// What a part's entries take in memory while it is written.
     pub part_bytes: usize,
-    /// A longer feed is read in pieces.
+    /// How much of a file is read at a time.
     pub whole_text_bytes: u64,
 }
 

@@ -123,7 +123,11 @@ impl List {
     }
 
     pub fn entries(&self) -> u64 {
-        self.count(|_| true)
+        self.count(|roles| roles != Roles::RESERVE)
+    }
+
+    pub(crate) fn reserves(&self) -> u64 {
+        self.count(|roles| roles == Roles::RESERVE)
     }
 
     pub fn indicators(&self) -> u64 {
@@ -141,7 +145,12 @@ impl List {
     /// Its indicators or its keys, whichever are more, and about what all take once they are unpacked.
     pub(crate) fn size(&self) -> (u64, u64) {
         let bytes = |part: &Part| part.unpacked_bytes * u64::from(part.live) / u64::from(part.entries);
-        (self.indicators().max(self.keys()), self.parts.iter().map(bytes).sum())
+        (self.indicators().max(self.keys()), self.parts_in_use().map(bytes).sum())
+    }
+
+    /// Without the reserves.
+    pub(crate) fn parts_in_use(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|part| part.roles != Roles::RESERVE)
     }
 
     /// The most that going through its entries holds at once.
@@ -213,7 +222,7 @@ impl List {
     /// Says so if it has no entry, or has come within a quarter of its time of that.
     pub fn warning(&self, now: Timestamp) -> Option<String> {
         let name = &self.name;
-        if self.parts.is_empty() {
+        if self.entries() == 0 {
             return Some(format!(
                 "The list {name} is empty, since its entries have expired or been removed. It matches nothing until it is added again."
             ));

@@ -67,7 +67,7 @@ impl MemberCache {
 pub(crate) async fn read(blobs: &Blobs, limits: &Limits, list: &List) -> Result<Arc<Members>> {
     limits.check_for_a_query(&list.name, list.size())?;
     let mut entries = Vec::new();
-    for part in &list.parts {
+    for part in list.parts_in_use() {
         let more = part.read_all_but(blobs, &part.read_removed(blobs).await?).await?;
         entries.extend(more.into_iter().map(|entry| entry.listed));
     }

@@ -6,6 +6,7 @@ mod compute;
 mod display;
 mod either_way;
 mod expr;
+mod feed_entry;
 mod formula;
 mod input;
 mod listed;
@@ -31,6 +32,7 @@ pub use aggregate::{
 pub use aggregate::{Finish, Unfinished};
 pub use compute::{LineContext, Origin, TooMuchComputed};
 pub use expr::{Comparison, Expr, Leaf, LineStep, Relation, Test, TimeUnit, UrlPart};
+pub use feed_entry::FeedEntry;
 pub use formula::{Addition, Formula};
 pub use input::Input;
 pub use listed::{ListUse, Lists, Members};
@@ -50,8 +52,5 @@ pub use required::{Literal, Required};
 pub use scan::{Scan, ScanBuffers};
 pub use spellings::{Spellings, Variation};
 pub use subsearch::Bindings;
-pub use sweep::{
-    Feed, FeedEntry, FeedOptions, Indicator, IndicatorList, ListError, MAX_INDICATORS, Rejected, list_text,
-    refang,
-};
+pub use sweep::{Indicator, IndicatorList, ListError, MAX_INDICATORS, Rejected, list_text, refang, shapes};
 pub use target::Target;

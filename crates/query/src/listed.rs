@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use spoor_records::FieldPath;
+use spoor_records::{FieldPath, composed};
 
 use crate::lookup::Key;
-use crate::text::fold;
+use crate::text::{Mac, Network, fold, host_of_endpoint};
 use crate::{
     Addition, Expr, FeedEntry, Leaf, LineStep, LookupTable, Pattern, Pipeline, Query, RowOperator,
     TableBuilder, Target, Test, refang,
@@ -75,16 +75,25 @@ impl TableBuilder {
 
 /// A value may equal what the key stands for, or the text that was listed.
 fn tests_of_key(FeedEntry { text, target, .. }: &FeedEntry) -> Vec<Test> {
-    let meant = match target {
-        &Target::Network(network) => return vec![Test::Network { network, whole: true }],
-        &Target::Mac(mac, is_bare) => return vec![Test::Mac { mac, whole: true, is_bare }],
-        Target::Domain(folded) | Target::Word(folded) if !folded.eq_ignore_ascii_case(text) => Some(folded),
-        Target::Domain(_) | Target::Word(_) | Target::Url(_) => None,
+    let (meant, is_spelling) = match target {
+        &Target::Network(network) => {
+            let is_spelling =
+                Network::parse(text).is_some() || host_of_endpoint(text.as_bytes(), |_| true).is_some();
+            (Some(Test::Network { network, whole: true }), is_spelling)
+        }
+        &Target::Mac(mac, is_bare) => {
+            (Some(Test::Mac { mac, whole: true, is_bare }), Mac::typed(text).is_some())
+        }
+        Target::Domain(folded) | Target::Word(folded) => {
+            (Some(folded).filter(|it| !it.eq_ignore_ascii_case(text)).map(|it| Test::equal_to(it)), false)
+        }
+        Target::Url(_) => (None, false),
     };
-    let listed = refang(text);
-    let mut tests =
-        Vec::from_iter(meant.map(String::as_str).into_iter().chain([&*listed]).map(Test::equal_to));
-    tests.dedup();
+    let mut tests = Vec::from_iter(meant);
+    if !is_spelling {
+        tests.extend([&*refang(text), text, &*composed(text)].map(Test::equal_to));
+        tests.dedup();
+    }
     tests
 }
 

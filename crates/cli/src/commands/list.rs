@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use spoor_query::Rejected;
 
 use super::scope::parse_size;
-use super::sweep::read_list;
+use super::sweep::read_file;
 use super::{LEVELS, ListArgs};
 use crate::client::Client;
 use crate::output::{EXIT_PARTIAL, Format, cell, duration, note, print_list};
@@ -18,7 +18,7 @@ const POLL_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Store a list, or bring it up to date. Settings that are not given stay. Exits with 3 if some entries were not understood
+    /// Store a list, or bring it up to date. Settings that are not given stay. Exits with 3 if a part of the file is ambiguous or not understood
     Add(Box<New>),
     /// Show the lists, and how far each has been hunted
     List(ListArgs),
@@ -44,7 +44,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct New {
     name: String,
-    /// Indicators as a sweep takes them, or a table; - for standard input
+    /// One indicator a line, a table, JSON, STIX or MISP; - for standard input
     file: PathBuf,
     /// Alert on every new line that holds an entry
     #[arg(long)]
@@ -124,10 +124,9 @@ pub fn is_a_table(file: &Path) -> bool {
 }
 
 async fn add(new: New, client: &Client) -> Result<ExitCode> {
-    let (text, is_guessed) = read_list(&new.file)?;
     let names = |names: &[String]| (!names.is_empty()).then(|| names.join(","));
     let list = client
-        .put(&["lists", &new.name], text)
+        .put(&["lists", &new.name], read_file(&new.file)?)
         .param("append", Some(new.append))
         .param("yes", Some(new.yes))
         .param("columns", (new.all_columns || !new.columns.is_empty()).then(|| new.columns.join(",")))
@@ -145,17 +144,26 @@ async fn add(new: New, client: &Client) -> Result<ExitCode> {
         .await?;
     let has_left_out = report(&list)?;
     let has_gaps = new.wait && !wait_for_hunt(&new.name, client).await?;
-    Ok(if has_left_out || is_guessed || has_gaps { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
+    Ok(if has_left_out || has_gaps { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
 }
 
 fn size_of_list(list: &Value) -> String {
     format!("{} {}", list["entries"], if list["entries"] == 1 { "entry" } else { "entries" })
 }
 
-/// True if some entries were not understood.
+/// True if some entries were not understood, or the file could be read in another way.
 fn report(list: &Value) -> Result<bool> {
     let counts = ["added", "changed", "removed"].map(|what| format!("{} {what}", list[what])).join(", ");
     note(&format!("{} has {}: {counts}.", cell(&list["name"]), size_of_list(list)));
+    if let Some(kind) = list["read_as"]["kind"].as_str() {
+        let delimiter =
+            list["read_as"]["delimiter"].as_str().map(|it| format!(", parted by `{}`", it.escape_default()));
+        note(&format!(
+            "It was read as {kind} in {}{}.",
+            cell(&list["read_as"]["encoding"]),
+            delimiter.unwrap_or_default()
+        ));
+    }
     if let Some(columns @ [_, ..]) = list["key_columns"].as_array().map(Vec::as_slice) {
         let columns = Vec::from_iter(columns.iter().map(cell)).join(", ");
         let are = if list["indicators"] == 1 { "is an indicator" } else { "are indicators" };
@@ -180,8 +188,9 @@ fn report(list: &Value) -> Result<bool> {
             list["rejected_count"]
         ));
     }
-    list["warning"].as_str().into_iter().for_each(note);
-    Ok(list["rejected_count"] != 0)
+    let warnings = list["warnings"].as_array().map(Vec::as_slice).unwrap_or_default();
+    warnings.iter().chain([&list["warning"]]).filter_map(Value::as_str).for_each(note);
+    Ok(list["rejected_count"] != 0 || !warnings.is_empty())
 }
 
 /// Whether it is complete.

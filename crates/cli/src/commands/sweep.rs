@@ -35,10 +35,14 @@ pub async fn run(args: Args, client: Client) -> Result<ExitCode> {
     Ok(if is_guessed && code == EXIT_NO_MATCH.into() { EXIT_PARTIAL.into() } else { code })
 }
 
-/// Also says whether its code page was guessed.
-pub fn read_list(file: &Path) -> Result<(String, bool)> {
+pub fn read_file(file: &Path) -> Result<Vec<u8>> {
     let path = if file.as_os_str() == "-" { "/dev/stdin".as_ref() } else { file };
-    let list = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Also says whether its code page was guessed.
+fn read_list(file: &Path) -> Result<(String, bool)> {
+    let list = read_file(file)?;
     let (_, encoding, is_malformed) = UTF_8.decode(&list);
     let is_guessed = is_malformed && encoding == UTF_8;
     if is_guessed {

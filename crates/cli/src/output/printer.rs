@@ -152,9 +152,16 @@ pub fn print_list(format: Format, columns: &[&str], rows: &[Value]) -> io::Resul
     printer.flush()
 }
 
-fn csv_record<'a>(mut cells: impl Iterator<Item = Cow<'a, str>>) -> io::Result<Vec<u8>> {
-    let mut writer = csv::WriterBuilder::new().buffer_capacity(512).from_writer(Vec::new());
-    cells.try_for_each(|cell| writer.write_field(&*cell))?;
+fn csv_record<'a>(cells: impl Iterator<Item = Cow<'a, str>>) -> io::Result<Vec<u8>> {
+    let cells = Vec::from_iter(cells);
+    // Unquoted, a reader may trim such a cell, take its line for a comment, or part a lone column by another delimiter.
+    let needs_quotes = cells.iter().any(|cell| cell.trim() != cell)
+        || cells.first().is_some_and(|cell| cell.starts_with(['#', ';', '!']) || cell.starts_with("//"))
+        || matches!(&cells[..], [cell] if cell.contains([';', '|', '\t']));
+    let style = if needs_quotes { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
+    let mut writer =
+        csv::WriterBuilder::new().buffer_capacity(512).quote_style(style).from_writer(Vec::new());
+    cells.iter().try_for_each(|cell| writer.write_field(&**cell))?;
     writer.write_record(None::<&str>)?;
     writer.into_inner().map_err(|error| error.into_error())
 }
@@ -167,7 +174,7 @@ fn title(name: &str) -> Cow<'_, str> {
 
 /// A leading quote makes a spreadsheet show the cell instead of computing it.
 fn no_formula(cell: &str) -> Cow<'_, str> {
-    if cell.trim_start().starts_with(['=', '+', '-', '@']) && cell.parse::<f64>().is_err() {
+    if spoor_lists::is_guarded_in_csv(cell) {
         return format!("'{cell}").into();
     }
     cell.into()
@@ -181,4 +188,28 @@ fn csv_cells_are_never_formulas() {
         csv_record(cells.into_iter().map(no_formula)).unwrap(),
         b"'=cmd|' /c calc'!A1,'\t@SUM(1),-12.5,\"a,\"\"b\"\"\"\n"
     );
+}
+
+#[test]
+fn what_is_written_as_csv_comes_back_as_the_keys_of_a_list() {
+    use rand::seq::IndexedRandom;
+    use rand::{RngExt, SeedableRng};
+
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let parts = [
+        "a", "b c", " ", "\"", "'", "=", "-", "@", ",", ";", "|", "\t", "\n", "#", "//", "é", "1", "x.com",
+        ":",
+    ];
+    for round in 0..2000 {
+        let value = |_| {
+            String::from_iter((0..random.random_range(1..5)).map(|_| *parts.choose(&mut random).unwrap()))
+        };
+        let (values, width) = (Vec::from_iter((0..3).map(value)), 1 + round % 2);
+        let line = |cells: [&str; 2]| csv_record(cells[..width].iter().map(|it| no_formula(it))).unwrap();
+        let rows = values.iter().flat_map(|it| line([it, "7"]));
+        let file = Vec::from_iter(line(["process.commandLine", "count"]).into_iter().chain(rows));
+        let options = spoor_lists::FeedOptions { header: spoor_lists::Header::Said, ..Default::default() };
+        let keys = spoor_lists::read_entries(&file, options).unwrap().into_iter().filter(|it| it.is_key);
+        assert_eq!(Vec::from_iter(keys.map(|it| it.text)), values, "{}", String::from_utf8_lossy(&file));
+    }
 }

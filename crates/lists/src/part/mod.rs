@@ -61,6 +61,9 @@ pub(crate) struct Roles {
 }
 
 impl Roles {
+    /// Of a statement that waits for another of the same indicator to leave.
+    pub const RESERVE: Self = Self { indicator: false, key: false };
+
     pub fn of(entry: &FeedEntry) -> Self {
         Self { indicator: entry.is_indicator, key: entry.is_key }
     }

@@ -90,7 +90,7 @@ impl<'a> Draft<'a> {
     /// None if someone else has changed the list meanwhile, and the update must start again.
     pub async fn commit(mut self, brings: Brings) -> Result<Option<List>> {
         let whole = List { parts: [&self.list.parts[..], &self.written].concat(), ..self.list.clone() };
-        self.limits.check_entries(whole.size().0)?;
+        self.limits.check_entries(whole.size().0.max(whole.reserves()))?;
         self.list.large_table = LargeTable::write(self.blobs, self.limits, &whole).await?;
         let catalog = &self.blobs.catalog;
         loop {

@@ -2,28 +2,31 @@
 
 mod difference;
 mod draft;
-mod pieces;
 mod plausible;
+mod reserves;
 
 use std::io::{BufRead, Seek};
+use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_model::Level;
-use spoor_query::{Feed, FeedEntry, FeedOptions, Indicator};
-use spoor_store::store_time;
+use spoor_query::{FeedEntry, Indicator};
 use tokio::time::{Instant, sleep};
 
 pub use self::difference::Changes;
 use self::difference::Difference;
 use self::draft::{Brings, Draft};
-use self::pieces::Pieces;
-use crate::blobs::{Blobs, compute, compute_in_parallel, give_back_memory};
+use self::reserves::{Leaving, promote};
+use crate::blobs::{Blobs, compute_in_parallel, give_back_memory};
 use crate::entry::{EntryId, Second};
 use crate::error::{ListsError, Result};
+use crate::feed::{FeedOptions, Header, Piece, Reader, Version, Versions};
 use crate::limits::Limits;
 use crate::list::{List, Settings};
+use crate::part::{Marks, Roles};
 
 /// A store may be wrong for a while about what it holds.
 const PATIENCE: Duration = Duration::from_secs(45);
@@ -86,91 +89,103 @@ impl Update {
     }
 }
 
+/// One attempt. It gives the file back if it must be made again.
 pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
     blobs: &Blobs,
     limits: Limits,
     update: &Update,
-    mut text: R,
-) -> Result<(List, Changes)> {
-    let mut damaged_since = None;
-    loop {
-        text.rewind().map_err(ListsError::unavailable)?;
-        let snapshot = blobs.catalog.confirmed().await?;
-        let _pin = blobs.catalog.pin(&snapshot);
-        let old = List::find(&snapshot, &update.name)?.unwrap_or_default();
-        let (settings, updated_at) = (update.applied_to(&old.settings)?, blobs.environment.now());
-        let (now, watches_anew) = (
-            Second::of(updated_at),
-            settings.watch
-                && (!old.settings.watch
-                    || settings.retro > old.settings.retro
-                    || has_more_sources(&settings, &old.settings)),
-        );
-        let replaced = if update.append { old.replaced } else { now };
-        let (columns, is_table) = (settings.columns.clone(), settings.is_table);
-        let options = FeedOptions { columns, is_table, takes_keys: None, now: updated_at };
-        let list = List { name: update.name.clone(), settings, updated_at, replaced, ..old };
-        let mut draft = Draft::new(blobs, limits, list);
+    file: R,
+    damaged_since: &mut Option<Instant>,
+) -> Result<ControlFlow<(List, Changes), R>> {
+    let snapshot = blobs.catalog.confirmed().await?;
+    let _pin = blobs.catalog.pin(&snapshot);
+    let old = List::find(&snapshot, &update.name)?.unwrap_or_default();
+    let (settings, updated_at) = (update.applied_to(&old.settings)?, blobs.now().await?);
+    let (now, watches_anew) = (Second::of(updated_at), watches_more(&settings, &old.settings));
+    let replaced = if update.append { old.replaced } else { now };
+    let header = match (update.is_table, settings.is_table) {
+        // A list of one column that has had no header does not lose its first entry to the next file's name.
+        (Some(true), _) if !old.settings.is_table || !old.likeness.key_columns.is_empty() => Header::Said,
+        (_, true) => Header::SaidOfAnEarlierFile,
+        (_, false) => Header::NotSaid,
+    };
+    let options = FeedOptions { columns: settings.columns.clone(), header, now: updated_at };
+    let only_adds = update.append && old.version.is_some();
+    let list = List { name: update.name.clone(), settings, updated_at, replaced, ..old };
+    let mut draft = Draft::new(blobs, limits, list);
 
-        let mut pieces = Pieces::new(text, options, limits.whole_text_bytes);
-        let (mut feeds, mut pieces) = compute(move || Ok((pieces.read_more()?, pieces))).await?;
-        check_columns(&feeds[0], update)?;
-        // A few more entries need not be compared with millions.
-        let only = (update.append && pieces.is_at_end()?).then(|| ids_in(&feeds));
-        let mut difference = match known(blobs, &draft.list, update, only, now).await {
-            Err(ListsError::Damaged(_))
-                if damaged_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
-            {
-                sleep(PATIENCE / 15).await;
-                text = pieces.into_text();
-                continue;
-            }
-            // The feed has every entry, and hunting them again repeats no alert.
-            Err(ListsError::Damaged(_)) if !update.append => {
-                draft.list.parts.clear();
-                Difference::new(now, false, 0)
-            }
-            known => known.map_err(|error| error.in_list(&update.name))?,
-        };
-        while !feeds.is_empty() {
-            (feeds, pieces, difference) = compute_in_parallel(move || {
-                let add = || feeds.into_iter().for_each(|feed| difference.add_feed(feed));
-                let (more, ()) = rayon::join(|| pieces.read_more(), add);
-                Ok((more?, pieces, difference))
-            })
-            .await?;
-            // A row may be an indicator and a key apart.
-            limits.check_entries(difference.listed() / 2)?;
-            draft.add(std::mem::take(&mut difference.entries)).await?;
+    let mut reader =
+        compute_in_parallel(move || Reader::open(file, options, limits.whole_text_bytes)).await?;
+    let restated = match update.append {
+        true => Some(
+            restated(blobs, &draft.list, &mut reader.versions)
+                .await
+                .map_err(|it| it.in_list(&update.name))?,
+        ),
+        false => None,
+    };
+    let (mut pieces, mut reader) = compute_in_parallel(move || Ok((reader.read_more()?, reader))).await?;
+    check_columns(&reader, pieces.as_deref(), update)?;
+    // A few more entries need not be compared with millions.
+    let only = (update.append && reader.is_at_end()).then(|| ids_in(pieces.as_deref().unwrap_or_default()));
+    let mut difference = match known(blobs, &draft.list, restated, only, now).await {
+        Err(ListsError::Damaged(_))
+            if damaged_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE =>
+        {
+            sleep(PATIENCE / 15).await;
+            return Ok(ControlFlow::Continue(reader.into_file()));
         }
-        check_not_empty(&difference, update.append && draft.list.version.is_some())?;
-        difference.remove_withdrawn();
-        let mut likeness = std::mem::take(&mut difference.likeness);
-        if update.append && draft.list.version.is_some() {
-            draft.list.likeness.kinds.append(&mut likeness.kinds);
-        } else {
-            likeness.ends_with_a_line = pieces.ends_with_a_line;
-            let doubt = plausible::doubt(&draft.list, &likeness, difference.remove_unlisted());
-            doubt.filter(|_| !update.is_confirmed).map_or(Ok(()), |it| Err(ListsError::Doubtful(it)))?;
-            draft.list.likeness = likeness;
+        // The feed has every entry, and hunting them again repeats no alert.
+        Err(ListsError::Damaged(_)) if !update.append => {
+            draft.list.parts.clear();
+            Difference::new(now, false, 0)
         }
-        let (removed, changes) =
-            (std::mem::take(&mut difference.removed), std::mem::take(&mut difference.changes));
-        drop(difference);
-        draft.finish(removed).await?;
-        if draft.list.entries() + changes.added + changes.changed > MANY_ENTRIES {
-            give_back_memory().await;
-        }
-        let brings = match changes.added {
-            _ if watches_anew => Brings::AllEntries(now),
-            0 => Brings::Nothing,
-            _ => Brings::NewEntries,
-        };
-        if let Some(list) = draft.commit(brings).await? {
-            return Ok((list, changes));
-        }
-        text = pieces.into_text();
+        known => known.map_err(|error| error.in_list(&update.name))?,
+    };
+    difference.has_objects = reader.has_objects();
+    while let Some(batch) = pieces {
+        (pieces, reader, difference) = compute_in_parallel(move || {
+            let (more, ()) = rayon::join(|| reader.read_more(), || difference.add_pieces(batch));
+            Ok((more?, reader, difference))
+        })
+        .await?;
+        // A row may be an indicator and a key apart.
+        limits.check_entries(difference.listed() / 2)?;
+        draft.add(std::mem::take(&mut difference.entries)).await?;
     }
+    check_not_empty(&difference, only_adds)?;
+    let leaving = difference.finish();
+    let Difference { mut likeness, mut removed, mut changes, .. } = { difference };
+    changes.removed -= promote(blobs, &mut draft, leaving, &mut removed).await?;
+    changes.read_as = reader.format();
+    changes.warnings.splice(..0, reader.warnings());
+    if only_adds {
+        draft.list.likeness.kinds.append(&mut likeness.kinds);
+    } else {
+        likeness.ends_with_a_line = reader.ends_with_a_line();
+        let doubt = plausible::doubt(&draft.list, &likeness, changes.removed);
+        doubt.filter(|_| !update.is_confirmed).map_or(Ok(()), |it| Err(ListsError::Doubtful(it)))?;
+        draft.list.likeness = likeness;
+    }
+    let file = reader.into_file();
+    draft.finish(removed).await?;
+    if draft.list.entries() + changes.added + changes.changed > MANY_ENTRIES {
+        give_back_memory().await;
+    }
+    let brings = match changes.added {
+        _ if watches_anew => Brings::AllEntries(now),
+        0 => Brings::Nothing,
+        _ => Brings::NewEntries,
+    };
+    Ok(draft
+        .commit(brings)
+        .await?
+        .map_or(ControlFlow::Continue(file), |list| ControlFlow::Break((list, changes))))
+}
+
+/// Whether every entry is new to some lines.
+fn watches_more(new: &Settings, old: &Settings) -> bool {
+    new.watch && (!old.watch || new.retro > old.retro || has_more_sources(new, old))
 }
 
 fn has_more_sources(new: &Settings, old: &Settings) -> bool {
@@ -178,23 +193,51 @@ fn has_more_sources(new: &Settings, old: &Settings) -> bool {
         && (new.sources.is_empty() || new.sources.iter().any(|it| !old.sources.contains(it)))
 }
 
-fn ids_in(feeds: &[Feed]) -> HashSet<EntryId> {
-    let entries = feeds.iter().flat_map(|feed| feed.entries.iter().chain(&feed.withdrawn));
-    let as_key = |entry: &FeedEntry| EntryId::of(&FeedEntry { is_indicator: false, ..entry.clone() });
-    entries.flat_map(|entry| [EntryId::of(entry), as_key(entry)]).collect()
+/// Those that their entries may get.
+fn ids_in(pieces: &[Piece]) -> HashSet<EntryId> {
+    let beside =
+        |entry: &FeedEntry, is_key| EntryId::of(&FeedEntry { is_indicator: false, is_key, ..entry.clone() });
+    let entries = pieces.iter().flat_map(|piece| &piece.entries);
+    entries.flat_map(|entry| [EntryId::of(entry), beside(entry, true), beside(entry, false)]).collect()
 }
 
-/// Plain lines can be appended to a list whose own files have columns.
-fn check_columns(first: &Feed, update: &Update) -> Result<()> {
-    let is_plain = || first.header.is_none() && first.entries.iter().any(|it| !it.row.starts_with('{'));
-    match &first.missing_column {
-        Some(_) if update.append && update.columns.is_none() && is_plain() => Ok(()),
+fn check_columns<R: BufRead + Seek>(
+    reader: &Reader<R>,
+    first: Option<&[Piece]>,
+    update: &Update,
+) -> Result<()> {
+    match first.and_then(|pieces| reader.missing_column(pieces)) {
+        // Plain lines can be appended to a list whose own files have columns.
+        Some(_) if update.append && update.columns.is_none() && reader.is_lines() => Ok(()),
         Some(missing) if update.columns.is_none() => Err(ListsError::Invalid(format!(
             "{missing}. That column was chosen when the list was last added; give --column or --all-columns"
         ))),
-        Some(missing) => Err(ListsError::Invalid(missing.to_string())),
+        Some(missing) => Err(ListsError::Invalid(missing)),
         None => Ok(()),
     }
+}
+
+/// For each part, the entries of the objects that an appended file has in the same version or a later one. Where the list
+/// has the later version, the file's says nothing.
+async fn restated(blobs: &Blobs, list: &List, versions: &mut Versions) -> Result<Vec<Marks>> {
+    let (mut restated, mut later) = (vec![Marks::default(); list.parts.len()], Vec::new());
+    let of_the_file = Arc::new(std::mem::take(versions));
+    for (part, marks) in list.parts.iter().zip(&mut restated).filter(|_| !of_the_file.is_empty()) {
+        let known = of_the_file.clone();
+        let is_known =
+            move |it: &FeedEntry| Version::of(&it.row).is_some_and(|it| known.compare(&it).is_some());
+        for (number, entry) in part.find(blobs, is_known, usize::MAX).await? {
+            match Version::of(&entry.listed.row)
+                .filter(|it| of_the_file.compare(it).is_some_and(|it| it.is_lt()))
+            {
+                Some(stored) => later.push(stored),
+                None => marks.add(number),
+            }
+        }
+    }
+    *versions = Arc::unwrap_or_clone(of_the_file);
+    versions.extend(later);
+    Ok(restated)
 }
 
 /// A download that failed must not empty a list that is watched.
@@ -208,25 +251,29 @@ fn check_not_empty(difference: &Difference, only_adds: bool) -> Result<()> {
     }
 }
 
+/// With nothing `restated`, the file replaces the whole list.
 async fn known(
     blobs: &Blobs,
     list: &List,
-    update: &Update,
+    restated: Option<Vec<Marks>>,
     only: Option<HashSet<EntryId>>,
     now: Second,
 ) -> Result<Difference> {
-    let expected = if only.is_some() { 0 } else { list.entries() as usize };
-    let mut difference = Difference::new(now, update.append, expected);
-    let reads = Vec::from_iter(list.parts.iter().map(|part| async {
-        if !update.append {
+    let expected = if only.is_some() { 0 } else { (list.entries() + list.reserves()) as usize };
+    let (mut difference, appends) = (Difference::new(now, restated.is_some(), expected), restated.is_some());
+    let reads = Vec::from_iter(list.parts.iter().enumerate().map(|(at, part)| async move {
+        if !appends {
             part.check(blobs).await?;
         }
-        part.read_digests(blobs).await
+        part.read_digests(blobs).await.map(|digests| (at, digests))
     }));
     let mut parts = stream::iter(reads).buffered(PARTS_READ_AT_ONCE);
-    while let Some((mut live, removed)) = parts.try_next().await? {
-        live.retain(|(_, digest)| only.as_ref().is_none_or(|ids| ids.contains(&digest.id)));
-        difference.add_part(live, removed);
+    while let Some((at, (mut live, removed))) = parts.try_next().await? {
+        let is_replaced = |number| restated.as_ref().is_none_or(|it| it[at].has(number));
+        live.retain(|(number, digest)| {
+            is_replaced(*number) || only.as_ref().is_none_or(|ids| ids.contains(&digest.id))
+        });
+        difference.add_part(list.parts[at].roles, live, removed, is_replaced);
     }
     compute_in_parallel(move || {
         difference.sort();
@@ -236,55 +283,63 @@ async fn known(
 }
 
 /// Entries leave by a commit and not by each node's clock, so that all nodes agree on which lines they met.
-pub(crate) async fn expire(blobs: &Blobs, limits: Limits, list: List) -> Result<()> {
-    // One machine that is set to next year must not empty the list.
-    let now =
-        blobs.environment.now().min(store_time(blobs.reader.store()).await.map_err(ListsError::unavailable)?);
+///
+/// False if it must be tried again.
+pub(crate) async fn expire(blobs: &Blobs, limits: Limits, name: &str) -> Result<bool> {
+    let (now, snapshot) = (blobs.now().await?, blobs.catalog.confirmed().await?);
+    let (_pin, list) = (blobs.catalog.pin(&snapshot), List::find(&snapshot, name)?.unwrap_or_default());
     let has_expired = |written, until| list.expiry_of(written, until).is_some_and(|time| time <= now);
     if !list.parts.iter().any(|part| has_expired(part.oldest, part.first_end)) {
-        return Ok(());
+        return Ok(true);
     }
-    let (mut draft, mut removed) = (Draft::new(blobs, limits, list.clone()), Vec::new());
+    let (mut draft, mut removed, mut leaving) =
+        (Draft::new(blobs, limits, list.clone()), Vec::new(), Leaving::default());
     for part in &mut draft.list.parts {
         if !has_expired(part.oldest, part.first_end) {
             removed.push(part.read_removed(blobs).await?);
             continue;
         }
         let (mut live, mut marks) = part.read_digests(blobs).await?;
-        live.extract_if(.., |(_, digest)| has_expired(digest.written, digest.valid_until))
-            .for_each(|(number, _)| marks.add(number));
+        for (number, digest) in
+            live.extract_if(.., |(_, digest)| has_expired(digest.written, digest.valid_until))
+        {
+            marks.add(number);
+            leaving
+                .extend((part.roles.indicator && list.reserves() > 0).then_some((digest.id, digest.added)));
+        }
         part.oldest = live.iter().map(|(_, digest)| digest.written).min().unwrap_or_default();
         part.first_end = live.iter().filter_map(|(_, digest)| digest.valid_until).min();
         removed.push(marks);
     }
+    promote(blobs, &mut draft, leaving, &mut removed).await?;
     draft.finish(removed).await?;
-    draft.commit(Brings::Departures).await.map(drop)
+    Ok(draft.commit(Brings::Departures).await?.is_some())
 }
 
-/// Takes out each entry that is this indicator or has this text, and gives their number.
-pub(crate) async fn remove(blobs: &Blobs, limits: Limits, name: &str, text: &str) -> Result<(List, u64)> {
+/// Takes out each entry that is this indicator or has this text, and gives their number. None if it must be tried again.
+pub(crate) async fn remove(
+    blobs: &Blobs,
+    limits: Limits,
+    name: &str,
+    text: &str,
+) -> Result<Option<(List, u64)>> {
     let target = Indicator::parse(text).ok().map(|it| it.target);
-    loop {
-        let snapshot = blobs.catalog.confirmed().await?;
-        let (_pin, list) = (blobs.catalog.pin(&snapshot), List::named(&snapshot, name)?);
-        let (mut removed, mut count) = (Vec::new(), 0);
-        for part in &list.parts {
-            let (text, target, mut marks) =
-                (text.to_owned(), target.clone(), part.read_removed(blobs).await?);
-            let is_it = move |entry: &FeedEntry| entry.text == text || Some(&entry.target) == target.as_ref();
-            for (number, _) in part.find(blobs, is_it, usize::MAX).await? {
-                marks.add(number);
-                count += 1;
-            }
-            removed.push(marks);
+    let snapshot = blobs.catalog.confirmed().await?;
+    let (_pin, list) = (blobs.catalog.pin(&snapshot), List::named(&snapshot, name)?);
+    let (mut removed, mut count) = (Vec::new(), 0);
+    for part in &list.parts {
+        let (text, target, mut marks) = (text.to_owned(), target.clone(), part.read_removed(blobs).await?);
+        let is_it = move |entry: &FeedEntry| entry.text == text || Some(&entry.target) == target.as_ref();
+        for (number, _) in part.find(blobs, is_it, usize::MAX).await? {
+            marks.add(number);
+            count += u64::from(part.roles != Roles::RESERVE);
         }
-        if count == 0 {
-            return Err(ListsError::NoEntry(name.to_owned()));
-        }
-        let mut draft = Draft::new(blobs, limits, list);
-        draft.finish(removed).await?;
-        if let Some(list) = draft.commit(Brings::Departures).await? {
-            return Ok((list, count));
-        }
+        removed.push(marks);
     }
+    if count == 0 {
+        return Err(ListsError::NoEntry(name.to_owned()));
+    }
+    let mut draft = Draft::new(blobs, limits, list);
+    draft.finish(removed).await?;
+    Ok(draft.commit(Brings::Departures).await?.map(|list| (list, count)))
 }

@@ -1,5 +1,8 @@
 //! What each form of a query matches.
 
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 use spoor_lists::{Limits, Update};
 use spoor_query::{Computation, ComputationBuffers, Lists, Matcher, Origin, parse, project};
 use spoor_records::Parser;
@@ -56,12 +59,12 @@ async fn only_the_first_or_the_chosen_column_holds_keys() {
         (
             &[],
             "10.1.2.0/24 # its resolver is 8.8.8.8\n",
-            &[("10.1.2.3", KEY_AND_INDICATOR), ("8.8.8.8", INDICATOR)],
+            &[("10.1.2.3", KEY_AND_INDICATOR), ("8.8.8.8", NEITHER)],
         ),
         (
             &[],
             "image,tag\nC:\\Windows\\cmd.exe,x\n",
-            &[("c:\\windows\\cmd.exe", KEY_AND_INDICATOR), ("cmd.exe", INDICATOR)],
+            &[("c:\\windows\\cmd.exe", KEY_AND_INDICATOR), ("cmd.exe", NEITHER)],
         ),
         (
             &[],
@@ -99,7 +102,7 @@ async fn only_the_first_or_the_chosen_column_holds_keys() {
         (
             &[],
             r#"[{"tag":"x","ip":"10.0.0.1","note":"like 10.0.0.2"}]"#,
-            &[("10.0.0.1", KEY_AND_INDICATOR), ("10.0.0.2", INDICATOR)],
+            &[("10.0.0.1", KEY_AND_INDICATOR), ("10.0.0.2", NEITHER)],
         ),
     ];
     for (columns, file, expected) in cases {
@@ -150,6 +153,53 @@ async fn an_appended_row_takes_no_other_rows_key() {
         finds(&Update { is_table: Some(true), ..watched() }, &files, &["ann", "bob"]).await,
         [KEY, KEY]
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookup_finds_a_row_for_just_the_values_that_are_in_the_list() {
+    let values = Vec::from_iter(
+        "10.1.2.3 10.1.2.3:443 10.1.2.3.443 10.1.2.3#53 ::ffff:10.1.2.3 [::ffff:10.1.2.3]:80 8.8.4.4 8.8.4.4:53 ::2 \
+         2001:db8::1 2001:db8::1:443 [2001:db8::1]:443 fe80::1%eth0 1.3.6.1.4 José Jose\u{301} JOSÉ 00:1a:2b:0c:4d:5e \
+         001a.2b0c.4d5e 001A2B0C4D5E d41d8cd98f00b204e9800998ecf8427e d4:1d:8c:d9:8f:00:b2:04:e9:80:09:98:ec:f8:42:7e \
+         bücher.example.net xn--bcher-kva.example.net evil[.]example.com evil.example.com user:root root 10.1.x.x a*b"
+            .split(' '),
+    );
+    let keys = [&values[..], &["::/0", "::/8", "10.0.0.0/8", "2001:db8::/32"]].concat();
+    let mut random = StdRng::seed_from_u64(1);
+    for _ in 0..60 {
+        let count = random.random_range(1..4);
+        let listed = Vec::from_iter(keys.sample(&mut random, count).copied());
+        let file = format!("key,tag\n{}", String::from_iter(listed.iter().map(|it| format!("{it},x\n"))));
+        let found = finds(&Update { is_table: Some(true), ..watched() }, &[&file], &values).await;
+        let lost = values.iter().zip(found).find(|(value, (_, is_key))| listed.contains(value) && !is_key);
+        assert_eq!(lost, None, "{file}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_its_whole_cell_whatever_stands_around_it() {
+    let update = Update { is_table: Some(true), ..watched() };
+    let stix = r#"{"pattern":"[url:value = 'http://a.example/b']","tag":"x"}"#;
+    let cases: [(&[&str], &[&str], &[&str]); 5] = [
+        (
+            &["cmd,tag\n\"\"\"C:\\a b\"\" -x\",x\n\" pad \",x\nsh -c 'id',x\n"],
+            &["\"C:\\a b\" -x", " pad ", "sh -c 'id'"],
+            &["pad"],
+        ),
+        (&["name,tag\nuser: root,x\n"], &["user: root"], &["root"]),
+        (
+            &["email,boss,tag\nann@a.example,,x\n", "email,boss,tag\ncy@a.example,ann@a.example,x\n"],
+            &["ann@a.example", "cy@a.example"],
+            &[],
+        ),
+        (&["ip_from,ip_to,tag\n3405803904,3405803976,x\n"], &["203.0.113.150"], &["203.0.113.201"]),
+        (&[stix], &["http://a.example/b"], &[]),
+    ];
+    for (files, keys, others) in cases {
+        let found =
+            Vec::from_iter(finds(&update, files, &[keys, others].concat()).await.iter().map(|it| it.1));
+        assert_eq!(found, [vec![true; keys.len()], vec![false; others.len()]].concat(), "{files:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

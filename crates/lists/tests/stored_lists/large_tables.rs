@@ -63,7 +63,7 @@ fn rows(random: &mut StdRng, count: usize) -> Vec<(String, String)> {
 
 fn by_comparing_each(rows: &[(String, String)], value: &str) -> Value {
     let closeness = |key: &str| match Network::parse(key).zip(parse_address(value.as_bytes())) {
-        Some((network, address)) => network.contains(address).then_some(network.prefix()),
+        Some((network, address)) => network.holds(address, value.as_bytes()).then_some(network.prefix()),
         None => key.eq_ignore_ascii_case(value).then_some(0),
     };
     let best = rows.iter().filter_map(|(key, _)| closeness(key)).max();
@@ -109,6 +109,13 @@ async fn a_table_of_any_size_answers_as_comparing_each_row_does_through_every_ch
         rig.add(&table(), &text(&all)).await.unwrap();
         check(&all).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_array_is_looked_up_as_its_elements() {
+    let rig = Rig::start(Limits::default()).await;
+    rig.add(&table(), r#"[{"user":"ann","tag":["red","blue"]}]"#).await.unwrap();
+    assert_eq!(tags(&rig, &["ann".into()]).await.unwrap().0, [json!(["blue", "red"])]);
 }
 
 #[tokio::test(start_paused = true)]

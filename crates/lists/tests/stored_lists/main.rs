@@ -1,8 +1,10 @@
 //! Lists on a real catalog, in memory.
 
+mod formats;
 mod keys;
 mod large_tables;
 mod reading;
+mod statements;
 mod updates;
 mod watching;
 

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use spoor_lists::{EntryId, Limits, Rank, Update};
-use spoor_query::{Feed, FeedOptions};
+use spoor_lists::{EntryId, FeedOptions, Header, Limits, Rank, Update, read_entries};
 
 use crate::{Rig, watched};
 
@@ -43,7 +42,7 @@ async fn each_entry_keeps_the_row_object_or_line_that_it_came_from() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_feed_reads_the_same_in_pieces_or_is_refused() {
+async fn a_feed_reads_the_same_in_pieces() {
     let rows = |row: fn(u32) -> String| String::from_iter((0..200).map(row));
     let table = format!("# A feed\n# ip,note\n{}", rows(|n| format!("10.0.0.{n},\"two\r\nlines\"\r\n")));
     let document =
@@ -59,14 +58,15 @@ async fn a_feed_reads_the_same_in_pieces_or_is_refused() {
         assert_eq!((whole.len(), entries(in_pieces, text).await), (200, Ok(whole)));
     }
     let two_tables = format!("{table}\ndomain,type\n{}", rows(|n| format!("host{n}.example.com,c2\n")));
-    assert!(entries(in_pieces, &two_tables).await.unwrap_err().contains("one table"));
+    let changes = Rig::start(in_pieces).await.add(&watched(), &two_tables).await.unwrap();
+    assert_eq!((changes.added, changes.rejected_count, changes.rejected[0].line), (400, 1, 404));
 }
 
 /// Alert IDs are made from these, and stored lists hold what they are made from.
 #[test]
 fn the_ids_of_entries_never_change() {
     let text = "10.0.0.0/8\nevil.example.com\nmimikatz\nhttps://example.com/a?b=1\n00:1a:2b:0c:4d:5e";
-    let entries = Feed::read(text.as_bytes(), &FeedOptions::default()).unwrap().entries;
+    let entries = read_entries(text.as_bytes(), FeedOptions::default()).unwrap();
     let ids = Vec::from_iter(entries.iter().map(|entry| EntryId::of(entry).to_string()[..8].to_owned()));
     assert_eq!(ids.join(" "), "5a93cc83 9301d40b fa054a1d a6e49fba c4d07ccd");
 }
@@ -96,7 +96,7 @@ async fn what_a_feed_has_withdrawn_or_only_gives_beside_a_hash_is_no_indicator()
         { "pattern": "[process:name = 'cmd.exe' AND process:command_line = 'whoami']" },
     ]});
     let changes = rig.add(&watched(), &stix.to_string()).await.unwrap();
-    assert_eq!((changes.withdrawn, changes.narrowing, changes.rejected_count), (5, 3, 1));
+    assert_eq!((changes.withdrawn, changes.narrowing, changes.rejected_count), (4, 3, 1));
     assert_eq!(indicators().await, format!("10.0.0.1 10.0.0.4 {md5}"));
     tokio::time::sleep(Duration::from_hours(1)).await;
     rig.lists.expire().await.unwrap();
@@ -131,11 +131,12 @@ fn the_rows_of_a_file_take_a_bounded_multiple_of_its_size() {
         json!({ "note": "n".repeat(8_000), "ips": addresses }).to_string(),
     ];
     for file in files {
-        let feed =
-            Feed::read(file.as_bytes(), &FeedOptions { is_table: true, ..FeedOptions::default() }).unwrap();
-        let bytes: usize = feed.entries.iter().map(|entry| entry.row.len()).sum();
-        assert!(feed.entries.len() >= 2_000 && bytes < 32 * file.len(), "{bytes}: {}", &file[..30]);
+        let entries =
+            read_entries(file.as_bytes(), FeedOptions { header: Header::Said, ..FeedOptions::default() })
+                .unwrap();
+        let bytes: usize = entries.iter().map(|entry| entry.row.len()).sum();
+        assert!(entries.len() >= 2_000 && bytes < 32 * file.len(), "{bytes}: {}", &file[..30]);
     }
     let long_titles = format!("ip,{}\n{}", "t".repeat(8_000), "a,b\n".repeat(3_000));
-    assert!(Feed::read(long_titles.as_bytes(), &FeedOptions::default()).is_err());
+    assert!(read_entries(long_titles.as_bytes(), FeedOptions::default()).is_err());
 }

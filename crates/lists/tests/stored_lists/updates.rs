@@ -17,6 +17,7 @@ async fn after_any_updates_the_list_is_what_a_map_would_be_and_only_new_entries_
     let (mut random, mut model, mut hunted) = (StdRng::seed_from_u64(1), BTreeMap::new(), Rank::default());
     let address = |number: u32| format!("198.51.100.{number}");
     let logs = String::from_iter((0..200).map(|number| format!("from {}\n", address(number))));
+    let mut further = BTreeSet::new();
     for _ in 0..150 {
         let append = random.random_bool(0.8);
         let rows = (0..if append { random.random_range(1..6) } else { random.random_range(1..600) })
@@ -26,18 +27,26 @@ async fn after_any_updates_the_list_is_what_a_map_would_be_and_only_new_entries_
         let changes = rig.add(&Update { append, ..watched() }, &format!("ip,score\n{text}")).await.unwrap();
 
         let new = BTreeSet::from_iter(rows.keys().filter(|ip| !model.contains_key(*ip)).cloned());
-        let changed =
-            rows.iter().filter(|(ip, score)| model.get(*ip).is_some_and(|old| old != *score)).count();
-        let removed = model.extract_if(.., |ip, _| !append && !rows.contains_key(ip)).count();
+        let differ = rows.iter().filter(|(ip, score)| model.get(*ip).is_some_and(|old| old != *score));
+        // An appended row stands beside the earlier one, which alerts go on showing.
+        let (beside, changed) = match append {
+            true => (differ.filter(|&(ip, score)| further.insert((ip.clone(), *score))).count(), 0),
+            false => (0, differ.count()),
+        };
+        let removed = model.extract_if(.., |ip, _| !append && !rows.contains_key(ip)).count()
+            + further.extract_if(.., |_| !append).count();
         assert_eq!(
             [changes.added, changes.changed, changes.removed],
-            [new.len(), changed, removed].map(|it| it as u64)
+            [new.len() + beside, changed, removed].map(|it| it as u64)
         );
-        model.extend(rows);
+        for (ip, score) in rows {
+            let shown = model.entry(ip).or_insert(score);
+            *shown = if append { *shown } else { score };
+        }
         let found = Vec::from_iter(rig.matches(&logs).await.into_iter().map(|(_, ip, row)| (ip, row)));
         let expected =
             model.iter().map(|(ip, score)| (ip.clone(), format!(r#"{{"ip":"{ip}","score":"a\n{score}"}}"#)));
-        assert_eq!((found.len(), rig.list().entries()), (model.len(), model.len() as u64));
+        assert_eq!((found.len(), rig.list().entries()), (model.len(), (model.len() + further.len()) as u64));
         assert_eq!(BTreeMap::from_iter(found), BTreeMap::from_iter(expected));
         let mut to_hunt =
             Vec::from_iter(rig.entries_after(hunted).await.into_iter().map(|it| it.listed.text));
@@ -137,8 +146,7 @@ async fn a_failed_download_changes_nothing_unless_it_is_confirmed() {
 
 #[tokio::test(start_paused = true)]
 async fn the_chosen_columns_stay_with_the_list() {
-    let (rig, file) =
-        (Rig::start(Limits::default()).await, "domain,note\nevil.example,imitates paypal.com\n");
+    let (rig, file) = (Rig::start(Limits::default()).await, "domain,resolver\nevil.example,8.8.8.8\n");
     rig.add(&Update { columns: Some(vec!["domain".into()]), ..watched() }, file).await.unwrap();
     assert_eq!(rig.add(&watched(), file).await.unwrap().added, 0);
     assert_eq!(rig.add(&Update { append: true, ..watched() }, "bad.example\n").await.unwrap().added, 1);

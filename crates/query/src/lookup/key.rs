@@ -1,8 +1,7 @@
 //! What a row is filed under.
 
-use std::borrow::Cow;
-
 use smallvec::SmallVec;
+use spoor_records::composed;
 
 use crate::text::{Address, Mac, Network, fold, host_of_endpoint, parse_address, typed_hash};
 
@@ -21,15 +20,23 @@ pub(crate) enum Key {
 }
 
 impl Key {
-    /// Of a line's value. It finds the rows of the keys that `in list` takes it for.
-    pub(super) fn of_value(text: &str) -> Self {
+    /// Offers each key that `in list` takes a line's value for, with the text that spells it, until one is taken. The
+    /// most exact comes first.
+    pub(super) fn find_of_value<T>(text: &str, mut take: impl FnMut(&Self, &[u8]) -> Option<T>) -> Option<T> {
         let bytes = text.as_bytes();
-        let address = parse_address(bytes).or_else(|| parse_address(host_of_endpoint(bytes, |_| true)?));
-        match (address, Mac::typed(text)) {
-            (Some(address), _) => Self::Network(Network::single(address)),
-            (_, Some(mac)) => Self::Folded(fold(mac.digits())),
-            _ => Self::Folded(fold(&typed_hash(text).map_or(text.into(), Cow::Owned))),
-        }
+        let single = |spelling| parse_address(spelling).map(|it| Self::Network(Network::single(it)));
+        let exact = single(bytes).unwrap_or_else(|| Self::Folded(fold(text)));
+        take(&exact, bytes).or_else(|| {
+            if let Some(host) = host_of_endpoint(bytes, |_| true) {
+                return take(&single(host)?, host);
+            }
+            let joined = (!text.is_ascii()).then(|| composed(text).into_owned()).filter(|it| it != text);
+            let mac = Mac::parse(bytes).map(|it| it.digits().to_owned());
+            [joined, mac, typed_hash(text)]
+                .into_iter()
+                .flatten()
+                .find_map(|it| take(&Self::Folded(fold(&it)), bytes))
+        })
     }
 
     /// Networks sort by their first addresses, and the wider first.

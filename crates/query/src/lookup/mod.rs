@@ -44,11 +44,14 @@ impl Lookup {
     /// For an address, those of the narrowest network that holds it.
     pub(crate) fn rows_of<'a>(&'a self, value: &str) -> impl ExactSizeIterator<Item = Row<'a>> + use<'a> {
         static NONE: Rows = Rows::new();
-        let key = Key::of_value(value);
-        match &self.table.content {
-            Content::Held(rows) => rows.of(&key),
-            Content::Stored(chunks) => chunks.rows_around(&key, self).unwrap_or(&NONE).of(&key),
-        }
+        let of_key = |key: &Key, spelling: &[u8]| {
+            let rows = match &self.table.content {
+                Content::Held(rows) => rows,
+                Content::Stored(chunks) => chunks.rows_around(key, self)?,
+            };
+            Some(rows.of(key, spelling)).filter(|found| found.len() > 0)
+        };
+        Key::find_of_value(value, of_key).unwrap_or_else(|| NONE.of(&Key::Folded(String::new()), &[]))
     }
 
     fn chunks(&self) -> Option<&Chunks> {
@@ -117,16 +120,22 @@ pub struct TableBuilder {
 }
 
 impl TableBuilder {
-    /// Takes the row as a JSON object.
+    /// Takes the row as a JSON object. Each element of an array is a row of its own, so a lookup gives them all.
     pub(crate) fn add_row(&mut self, row: &str, keys: impl Iterator<Item = Key>) {
-        let cell = |(title, value): (String, Value)| match value {
-            Value::String(text) => (self.titles.insert_full(title).0, text),
-            other => (self.titles.insert_full(title).0, other.to_string()),
-        };
-        let cells = Vec::from_iter(serde_json::from_str::<Map<_, _>>(row).into_iter().flatten().map(cell));
+        let text = |value: Value| if let Value::String(text) = value { text } else { value.to_string() };
+        let (mut cells, mut further) = (Vec::new(), Vec::new());
+        for (title, value) in serde_json::from_str::<Map<_, _>>(row).into_iter().flatten() {
+            let column = self.titles.insert_full(title).0;
+            match value {
+                Value::Array(elements) => further.extend(elements.into_iter().map(|it| (column, text(it)))),
+                value => cells.push((column, text(value))),
+            }
+        }
         for key in keys {
-            let filled = cells.iter().filter(|(_, text)| !text.is_empty());
-            self.rows.push(&key.bytes(), filled.map(|(column, text)| (*column, &**text)));
+            for row in [&cells[..]].into_iter().chain(further.chunks(1)) {
+                let filled = row.iter().filter(|(_, text)| !text.is_empty());
+                self.rows.push(&key.bytes(), filled.map(|(column, text)| (*column, &**text)));
+            }
         }
     }
 

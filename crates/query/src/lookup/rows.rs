@@ -115,9 +115,9 @@ impl Rows {
     }
 
     /// For an address, those of the narrowest network that holds it.
-    pub fn of<'a>(&'a self, key: &Key) -> impl ExactSizeIterator<Item = Row<'a>> + use<'a> {
+    pub fn of<'a>(&'a self, key: &Key, spelling: &[u8]) -> impl ExactSizeIterator<Item = Row<'a>> + use<'a> {
         let through = match key {
-            Key::Network(address) => self.through_narrowest(address.first()),
+            Key::Network(address) => self.through_narrowest(address.first(), spelling),
             Key::Folded(_) => Some(self.through(key)).filter(|it| self.last_key(it) == Some(&key.bytes())),
         };
         let through = through.unwrap_or_default();
@@ -128,14 +128,14 @@ impl Rows {
 
     /// Of the networks that hold an address, the narrowest sorts last. One that sorts before another network which
     /// does not hold the address must span both.
-    fn through_narrowest(&self, address: Address) -> Option<&[u32]> {
+    fn through_narrowest(&self, address: Address, spelling: &[u8]) -> Option<&[u32]> {
         let mut longest = Address::BITS as u8;
         loop {
             let prefix = *self.prefixes.range(..=longest).next_back()?;
             let through = self.through(&Key::Network(Network::new(address, prefix)));
             let last = network_in(self.last_key(through)?)?;
             if last.contains(address) {
-                return Some(through);
+                return last.holds(address, spelling).then_some(through);
             }
             longest = (last.first() ^ address).leading_zeros() as u8;
         }

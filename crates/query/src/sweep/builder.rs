@@ -9,7 +9,6 @@ use super::entry::is_verbatim;
 use super::hosts::is_lookalike;
 use super::ranges::{End, Ends, Range, each_range_in};
 use super::respellings::each_respelled;
-use super::rows::Rows;
 use super::spot::spot;
 use super::variants::{BrokenHashes, variants, with_plain_ampersands};
 use super::{Indicator, MAX_INDICATORS, Rejected, Target};
@@ -74,8 +73,6 @@ pub(super) struct Builder {
     pub is_beside: bool,
     /// How often text has become an entry, been refused or named, or proved to hold no value.
     pub outcomes: usize,
-    /// Only for a list that is to be stored, which has no doubts and keeps its repeats.
-    pub rows: Option<Rows>,
 }
 
 impl Builder {
@@ -100,27 +97,12 @@ impl Builder {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.list.indicators.is_empty() && self.next_row() == 0
-    }
-
-    /// For [`Rows`], before a row is read.
-    pub fn next_row(&self) -> usize {
-        self.rows.as_ref().map_or(0, Rows::next)
-    }
-
-    /// What was refused, for a list that is to be stored.
-    pub fn take_rejected(&mut self) -> Vec<Rejected> {
-        std::mem::take(&mut self.list.rejected)
-    }
-
-    pub fn has_doubts(&self) -> bool {
-        self.rows.is_none()
+        self.list.indicators.is_empty()
     }
 
     pub fn check_size(&self) -> Added {
         let longest = self.list.indicators.len().max(self.list.rejected.len());
-        let is_full = self.rows.as_ref().is_some_and(Rows::is_full);
-        if longest > MAX_INDICATORS || is_full { Err(ListError::TooLong) } else { Ok(()) }
+        if longest > MAX_INDICATORS { Err(ListError::TooLong) } else { Ok(()) }
     }
 
     pub fn reject(&mut self, text: &str, reason: &str) -> Added {
@@ -150,9 +132,7 @@ impl Builder {
     }
 
     pub fn add_respelled(&mut self, text: &str) {
-        if self.has_doubts() {
-            each_respelled(text, |usual| self.doubt(&usual, DoubtKind::Respelled));
-        }
+        each_respelled(text, |usual| self.doubt(&usual, DoubtKind::Respelled));
     }
 
     pub fn add_ranges(&mut self, ranges: impl IntoIterator<Item = Range>) -> Added {
@@ -177,9 +157,6 @@ impl Builder {
     }
 
     pub fn add_broken_hashes(&mut self, line: &str) {
-        if !self.has_doubts() {
-            return;
-        }
         for word in line.split_whitespace() {
             if let Some(hash) = self.broken_hashes.ending_with(word) {
                 self.doubt(&hash, DoubtKind::Wrapped);
@@ -189,8 +166,7 @@ impl Builder {
 
     pub fn doubt(&mut self, text: &str, kind: DoubtKind) {
         // A guess that has no shape, such as `a.exe` or `1.2`, would be looked for as text.
-        if self.has_doubts()
-            && let Ok(indicator) = parse(text)
+        if let Ok(indicator) = parse(text)
             && (kind != DoubtKind::Respelled || indicator.target.kind() != "text")
         {
             self.doubts.add(indicator, Doubt { line: self.line, kind });
@@ -198,9 +174,6 @@ impl Builder {
     }
 
     pub fn doubt_parts(&mut self, parts: impl IntoIterator<Item = Indicator>) {
-        if !self.has_doubts() {
-            return;
-        }
         for part in parts {
             self.doubts.add(part, Doubt { line: self.line, kind: DoubtKind::Part });
         }
@@ -225,14 +198,10 @@ impl Builder {
                 self.outcomes += 1;
                 self.columns.note_searched(&self.column);
                 self.has_unmistakable |= indicator.target.kind() != "text";
-                if self.has_doubts() {
-                    variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
-                }
+                variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
                 let is_url = indicator.target.kind() == "url";
                 let plain = is_url.then(|| with_plain_ampersands(&indicator.text)).flatten();
-                if let Some(rows) = &mut self.rows {
-                    rows.add(indicator);
-                } else if self.seen.insert(indicator.target.clone()) {
+                if self.seen.insert(indicator.target.clone()) {
                     self.list.indicators.push(indicator);
                 }
                 if let Some(Ok(plain)) = plain.as_deref().map(parse) {

@@ -10,7 +10,7 @@ use super::parts::{last_word, parts};
 use super::remarks::{QUOTES, tidy, without_folder};
 use super::shorthand::abbreviated_addresses;
 use super::spot::{holds_any, spot};
-use super::stix::{is_conjunction, stix, stix_within};
+use super::stix::{stix, stix_within};
 use super::table::DELIMITERS;
 use super::titles::{Role, heads_kinds, is_field_name};
 use super::{Indicator, remarks};
@@ -103,6 +103,12 @@ impl Builder {
         match role {
             Role::Listed if is_rounded_by_a_sheet(cell) => {
                 self.reject(cell, "a spreadsheet has rounded this number; save its column as text")
+            }
+            // What `--column` chooses is a value, and whatever a word holds is at most a doubt.
+            Role::Listed if is_chosen && is_one_word(cell) && is_divisible(cell) => {
+                self.add_citations(cell);
+                self.doubt_parts(parts(cell));
+                self.add(parse(cell))
             }
             Role::Listed => {
                 cell.lines().map(str::trim).filter(|it| !it.is_empty()).try_for_each(|it| self.add_item(it))
@@ -220,15 +226,6 @@ impl Builder {
     /// False if the entry may be an indicator together with something that touches it.
     fn add_entry(&mut self, entry: &str) -> Result<bool, ListError> {
         if let Some(mut all) = stix(entry) {
-            // Each line with any one of its parts would alert, where a sweep only reports one more row.
-            if let Some(rows) = self.rows.as_mut().filter(|_| is_conjunction(entry) && all.len() > 1) {
-                let texts = all.extract_if(.., |it| it.as_ref().is_ok_and(|it| it.target.kind() == "text"));
-                rows.narrowing += texts.count() as u64;
-                if all.is_empty() {
-                    let reason = "it joins texts with AND, and each alone would match too much; write a rule";
-                    all.push(Err((entry, reason.to_owned())));
-                }
-            }
             if let [Ok(only)] = &mut all[..] {
                 entry.clone_into(&mut only.text);
             }
@@ -278,8 +275,13 @@ fn is_divisible(entry: &str) -> bool {
     !is_one && parse(entry).is_ok_and(|it| it.target.kind() == "text")
 }
 
+fn is_one_word(cell: &str) -> bool {
+    cell.trim_matches(|c: char| !c.is_alphanumeric()) == cell
+        && !cell.contains(|c: char| !c.is_ascii_graphic() || ",;|/\\".contains(c))
+}
+
 /// Such as `1.11E+11`.
-fn is_rounded_by_a_sheet(cell: &str) -> bool {
+pub fn is_rounded_by_a_sheet(cell: &str) -> bool {
     cell.contains("E+") && cell.replace(',', ".").parse::<f64>().is_ok()
 }
 

@@ -115,7 +115,7 @@ impl Columns {
 }
 
 /// `value` and `Attribute.value` both name `Event.Attribute.value`.
-fn is_named(path: &str, name: &str) -> bool {
+pub fn is_named(path: &str, name: &str) -> bool {
     let parts = path.len().checked_sub(name.len()).and_then(|at| path.split_at_checked(at));
     parts.is_some_and(|(above, end)| {
         end.eq_ignore_ascii_case(name)

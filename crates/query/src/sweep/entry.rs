@@ -66,7 +66,7 @@ pub(super) fn target(text: &str) -> Result<Target, String> {
 }
 
 /// What follows `text:` is searched for letter for letter.
-pub(super) fn is_verbatim(entry: &str) -> bool {
+pub fn is_verbatim(entry: &str) -> bool {
     entry.get(..5).is_some_and(|label| label.eq_ignore_ascii_case("text:"))
 }
 
@@ -190,7 +190,7 @@ pub fn refang(text: &str) -> Cow<'_, str> {
     FANGS.replace_all(text, restore)
 }
 
-pub(super) fn has_shape(text: &str) -> bool {
+pub fn has_shape(text: &str) -> bool {
     static ATTEMPT: LazyLock<Regex> =
         LazyLock::new(|| regex(r"^([0-9]+\[?\.\]?){3}|^[0-9a-fA-F]{6,}(…|\.\.\.)|\[\.|\.\]"));
     // Feeds have a type named `ip:port`.

@@ -89,7 +89,7 @@ pub(super) fn is_host_name(name: &str) -> bool {
 }
 
 /// For places where most dotted words are no names. A country's ending counts unless files or fields share it.
-pub(super) fn has_usual_ending(name: &str) -> bool {
+pub fn has_usual_ending(name: &str) -> bool {
     let last = name.rsplit_once('.').map_or(String::new(), |(_, last)| last.to_ascii_lowercase());
     match last.len() {
         2 => {
@@ -105,7 +105,7 @@ const USUAL_ENDINGS: &str = "app asia best biz bond buzz cam cfd click cloud clu
     space store support tech test today top vip website win work world xyz";
 
 /// `U.S`, `Trojan.Win32.Agent`, or the `vnd.ms-excel` of a media type.
-pub(super) fn is_lookalike(name: &str) -> bool {
+pub fn is_lookalike(name: &str) -> bool {
     let last = name.trim_end_matches('.').rsplit('.').next().unwrap_or(name);
     let is_word = last.len() > 4 && last.starts_with(char::is_uppercase) && last.contains(char::is_lowercase);
     name.is_ascii()
@@ -118,7 +118,7 @@ pub(super) fn is_archive(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, last)| is_among("zip gz tgz tar", &last.to_ascii_lowercase()))
 }
 
-pub(super) fn is_file_name(name: &str) -> bool {
+pub fn is_file_name(name: &str) -> bool {
     name.rsplit_once('.').is_some_and(|(_, last)| is_among(FILE_TYPES, &last.to_ascii_lowercase()))
 }
 

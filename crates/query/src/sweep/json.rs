@@ -29,8 +29,6 @@ const LABEL_KEYS: &str = "labels categories types indicator_types malware_famili
 /// STIX's types of object whose indicator is text, each with the key that has it.
 const NAMED_BY: [(&str, &str); 2] = [("mutex", "name"), ("windows-registry-key", "key")];
 const MOST_STRINGS_HELD: usize = 256;
-/// A longer array is the list itself, and no remark on an entry.
-const MOST_STRINGS_IN_A_CELL: usize = 16;
 
 /// Finds the documents in a list.
 pub(super) struct Documents {
@@ -55,7 +53,7 @@ impl Documents {
             return Ok(None);
         }
         let document = &text[..documents.byte_offset()];
-        let mut feed = Feed { builder, added: Ok(()), path: Vec::new(), number: None, plain: None };
+        let mut feed = Feed { builder, added: Ok(()), path: Vec::new(), number: None };
         let top = Under { feed: &mut feed, role: Role::Listed };
         let outcome = top.deserialize(&mut serde_json::Deserializer::from_str(document));
         feed.added?;
@@ -93,7 +91,7 @@ pub(super) fn read_fragment(line: &str, builder: &mut Builder) -> Result<bool, L
             let value = part("value").unwrap_or_default();
             builder.add_end(key, &value)?;
         }
-        let mut feed = Feed { builder, added: Ok(()), path, number: None, plain: None };
+        let mut feed = Feed { builder, added: Ok(()), path, number: None };
         match part("value").or_else(|| part("item")) {
             Some(text) => feed.add(role, &text),
             None => feed.add_bare(member["bare"].trim_start_matches("null")),
@@ -118,8 +116,6 @@ struct Feed<'a> {
     path: Vec<String>,
     /// The value that was just read, if it is a whole number.
     number: Option<u64>,
-    /// Likewise for a row, if it is a number, a truth value or an array of strings.
-    plain: Option<serde_json::Value>,
 }
 
 impl Feed<'_> {
@@ -144,14 +140,10 @@ impl Feed<'_> {
             && let Some(role) = self.role(role)
         {
             let column = self.path.last().map_or(REMARKS, |key| key);
-            let first = self.builder.next_row();
             self.added = self
                 .builder
                 .add_cell(column, role, text.trim())
                 .and_then(|()| self.builder.add_implied(text));
-            if let Some(rows) = self.builder.rows.as_mut().filter(|_| role == Role::Listed) {
-                rows.mark_keys(first, self.path.last().map(String::as_str));
-            }
         }
     }
 
@@ -196,9 +188,8 @@ impl<'de> DeserializeSeed<'de> for Under<'_, '_> {
 }
 
 impl Under<'_, '_> {
-    fn visit_bare<E>(self, value: impl ToString + Into<serde_json::Value>) -> Result<Option<String>, E> {
+    fn visit_bare<E>(self, value: impl ToString) -> Result<Option<String>, E> {
         self.feed.add_bare(&value.to_string());
-        self.feed.plain = Some(value.into());
         Ok(None)
     }
 }
@@ -221,11 +212,8 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self::Value, A::Error> {
         let Self { feed, role } = self;
         let mut of_strings = if role == Role::Other && feed.is_in_list() { Role::Listed } else { role };
-        let (mut strings, mut for_row) = (Vec::new(), Vec::new());
+        let mut strings = Vec::new();
         while let Some(item) = items.next_element_seed(Under { feed, role })? {
-            if feed.builder.rows.is_some() && for_row.len() <= MOST_STRINGS_IN_A_CELL {
-                for_row.extend(item.clone());
-            }
             if of_strings == Role::Other && item.as_ref().is_some_and(|it| has_shape(it) && !it.contains(' '))
             {
                 of_strings = Role::Listed;
@@ -236,13 +224,11 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             }
         }
         strings.iter().for_each(|text| feed.add(of_strings, text));
-        feed.plain = (1..=MOST_STRINGS_IN_A_CELL).contains(&for_row.len()).then(|| for_row.into());
         Ok(None)
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
         let (feed, mut strings, mut length) = (self.feed, Vec::new(), None);
-        let (first, mut row) = (feed.builder.next_row(), serde_json::Map::new());
         let mut least = if self.role >= Role::Commentary { self.role } else { Role::Listed };
         while let Some(key) = members.next_key::<String>()? {
             if feed.added.is_ok() && !feed.builder.columns.are_chosen() {
@@ -255,14 +241,9 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             }
             let role = Role::of(&key).max(least);
             feed.path.push(key.clone());
-            feed.plain = None;
             let value = members.next_value_seed(Under { feed, role })?;
             feed.path.pop();
             let number = feed.number.take().filter(|_| value.is_none());
-            if feed.builder.rows.is_some() && row.len() < MOST_STRINGS_HELD {
-                let member = value.clone().map(Into::into).or(feed.plain.take());
-                row.extend(member.map(|member| (key.clone(), member)));
-            }
             if is_among(LENGTH_KEYS, &bare_title(&key)) {
                 let text = || value.clone().filter(|it| it.len() < 16);
                 length = number.map(|it| it.to_string()).or_else(text).or(length);
@@ -279,9 +260,7 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             }
         }
         if feed.added.is_ok() {
-            let first_network = feed.builder.next_row();
             feed.added = add_networks(&strings, length.as_deref(), feed.builder);
-            feed.builder.rows.iter_mut().for_each(|rows| rows.mark_keys(first_network, None));
         }
         let has_type = |kind: &str| strings.iter().any(|(key, _, text)| key == "type" && text == kind);
         let named_by = NAMED_BY.iter().find(|(kind, _)| has_type(kind)).map(|(_, key)| *key);
@@ -289,12 +268,6 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
             let role = if named_by == Some(&key) { least } else { role.max(least) };
             feed.add_under(key, role, &text);
         }
-        let may_be_keyed = feed.path.is_empty() && !feed.builder.columns.are_chosen();
-        if let Some(rows) = feed.builder.rows.as_mut().filter(|_| feed.added.is_ok()) {
-            rows.end_object(first, row, may_be_keyed);
-            feed.added = feed.builder.check_size();
-        }
-        feed.plain = None;
         Ok(None)
     }
 

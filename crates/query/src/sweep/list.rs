@@ -14,7 +14,6 @@ use super::remarks::{common_separator, content, has_even_rows, is_only_layout, t
 use super::shorthand::are_all_neighbours;
 use super::spot::holds_any;
 use super::table::{Readers, Standing, Table, bare_cell, is_comment};
-use super::title_rows::count_title_rows;
 
 impl IndicatorList {
     /// Reads pasted text, tables, a hosts file or a JSON feed, in UTF-8 or UTF-16.
@@ -24,7 +23,7 @@ impl IndicatorList {
 
     /// If any columns or keys are given, each of their values is an entry and all others are left out.
     pub fn read_columns(file: &[u8], columns: &[String]) -> Result<Self, ListError> {
-        read_into(file, Builder::new(columns)?, false)?.0.finish()
+        read_into(file, Builder::new(columns)?)?.finish()
     }
 
     /// Takes each item as one entry, which may be a phrase.
@@ -40,13 +39,7 @@ impl IndicatorList {
     }
 }
 
-/// Also gives the header of the table that the text ends in. If it `is_table`, its first line is one, whatever the
-/// titles, unless it holds an indicator or is a [title row](super::title_rows).
-pub(super) fn read_into(
-    file: &[u8],
-    builder: Builder,
-    is_table: bool,
-) -> Result<(Builder, Option<String>), ListError> {
+fn read_into(file: &[u8], builder: Builder) -> Result<Builder, ListError> {
     if file.len() > MAX_LIST_BYTES {
         return Err(ListError::TooLong);
     }
@@ -55,17 +48,12 @@ pub(super) fn read_into(
         return Err(ListError::Binary);
     }
     let text = with_masks_joined(&text);
-    let mut reader = Reader { is_table, awaits_header: is_table, ..Reader::new(&text, builder) };
-    if is_table {
-        reader.title_rows = count_title_rows(&text, &mut reader.readers, &reader.builder.columns);
-    }
+    let mut reader = Reader::new(&text, builder);
     let (mut rest, mut lines_read) = (&*text, 0);
     while !rest.is_empty() {
-        let first = reader.builder.next_row();
         let (kind, length) = reader.read_part(rest)?;
         let (part, after) = rest.split_at(length);
         reader.end_part(kind, part);
-        reader.give_line(first, kind, part.trim());
         reader.builder.check_size()?;
         reader.builder.line += part.matches('\n').count();
         rest = after;
@@ -75,16 +63,10 @@ pub(super) fn read_into(
             return Err(ListError::TooLong);
         }
     }
-    Ok((reader.builder, reader.header.map(str::to_owned)))
+    Ok(reader.builder)
 }
 
 struct Reader<'a> {
-    is_table: bool,
-    awaits_header: bool,
-    /// How many lines stand above that header.
-    title_rows: usize,
-    /// The last one read.
-    header: Option<&'a str>,
     builder: Builder,
     account: Account,
     documents: Documents,
@@ -114,10 +96,6 @@ impl<'a> Reader<'a> {
             has_even_rows(rows.clone(), separator) && !are_all_neighbours(rows)
         });
         Self {
-            is_table: false,
-            awaits_header: false,
-            title_rows: 0,
-            header: None,
             builder,
             account,
             documents: Documents::within(text),
@@ -141,23 +119,6 @@ impl<'a> Reader<'a> {
             }
             Part::FreeText | Part::Document => Some(Standing::Likely),
         });
-    }
-
-    /// For a list that is to be stored. Tables and documents have given their entries their rows.
-    fn give_line(&mut self, first: usize, kind: Part, line: &str) {
-        let has_cells = self.is_table && !self.builder.columns.are_chosen();
-        let Some(rows) = &mut self.builder.rows else { return };
-        match kind {
-            Part::FreeText => {
-                let delimiter = self.account.delimiters.last().filter(|_| has_cells);
-                let first_cell =
-                    delimiter.and_then(|&it| line.split_once(it)).map(|(cell, _)| bare_cell(cell));
-                rows.end_line(first, line, first_cell.as_deref());
-            }
-            // A lone cell that reads like a heading.
-            Part::TitledRow if self.table.is_none() => rows.mark_keys(first, None),
-            _ => {}
-        }
     }
 
     /// Reads the document, row or line that starts the text, and gives its length.
@@ -189,13 +150,8 @@ impl<'a> Reader<'a> {
         let expects_header = previous.is_empty() || self.table.is_none() && !self.builder.has_unmistakable;
         let columns = &self.builder.columns;
         let open = self.table.as_ref().filter(|_| columns.are_chosen());
-        let is_title_row = self.builder.line <= self.title_rows && self.header.is_none();
-        let is_declared = !is_comment(line)
-            && !is_title_row
-            && std::mem::take(&mut self.awaits_header)
-            && self.header.is_none();
         let table = self.readers.headed(whole_line.trim_start_matches('#'), expects_header, columns);
-        if let Some(table) = table.or_else(|| is_declared.then(|| self.readers.declared(whole_line))?)
+        if let Some(table) = table
             && (table.width() > 1 || self.builder.is_empty() || columns.are_chosen())
             && let Some(table) = if let Some(open) = open {
                 table.after(open, !previous.is_empty(), columns)
@@ -210,7 +166,6 @@ impl<'a> Reader<'a> {
             }
             // A heading such as `Domains` leaves the columns as they are.
             if open.is_none() || table.width() > 1 || is_chosen {
-                self.header = Some(whole_line);
                 self.begin_table(table);
             } else {
                 self.standing = Some(Standing::Stray);
@@ -234,9 +189,7 @@ impl<'a> Reader<'a> {
             return Ok((Part::Layout, length));
         }
         let next = after.trim_start().lines().next().unwrap_or_default();
-        if is_title_row
-            || self.builder.is_empty() && self.table.is_none() && self.is_title_of_table(line, next)
-        {
+        if self.builder.is_empty() && self.table.is_none() && self.is_title_of_table(line, next) {
             match self.builder.columns.are_chosen() {
                 true => self.builder.doubt(line.trim_end_matches([',', ';']), DoubtKind::Cited),
                 false => self.builder.note_unsearched_in(REMARKS, line),

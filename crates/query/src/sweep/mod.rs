@@ -8,7 +8,6 @@ mod disguises;
 mod doubts;
 mod encoding;
 mod entry;
-mod feed;
 mod hosts;
 mod json;
 mod list;
@@ -16,16 +15,14 @@ mod parts;
 mod ranges;
 mod remarks;
 mod respellings;
-mod rows;
+pub mod shapes;
 mod shorthand;
 mod spot;
 mod stix;
 mod table;
-mod title_rows;
 mod titles;
 mod url;
 mod variants;
-mod withdrawal;
 
 use serde::{Deserialize, Serialize, Serializer};
 
@@ -33,8 +30,6 @@ pub use self::builder::{IndicatorList, ListError};
 pub use self::doubts::Doubt;
 pub use self::encoding::list_text;
 pub use self::entry::refang;
-pub use self::feed::{Feed, FeedOptions};
-pub use self::rows::FeedEntry;
 use spoor_records::composed;
 
 use crate::{Expr, Pattern, Target, Test};
@@ -71,7 +66,7 @@ pub struct Rejected {
 }
 
 impl Rejected {
-    fn new(line: usize, text: &str, reason: String) -> Self {
+    pub fn new(line: usize, text: &str, reason: String) -> Self {
         Self {
             line,
             text: text.chars().take(200).collect(),

@@ -20,7 +20,7 @@ const LOOSE_JOINTS: [&str; 13] =
 
 /// Which end of a range a title says that its address is.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum End {
+pub enum End {
     First,
     Last,
 }
@@ -174,7 +174,7 @@ fn up_to_number(first: Address, after: &str) -> Option<Range> {
 }
 
 /// From a `.0` to a `.255` within one /8, or any other network that is too large to be there by chance.
-fn is_block(first: Address, last: Address) -> bool {
+pub fn is_block(first: Address, last: Address) -> bool {
     let differing = first ^ last;
     let is_network = differing >= 63 && differing & differing.wrapping_add(1) == 0 && first & differing == 0;
     let are_whole_octets = first as u8 == 0 && last as u8 == u8::MAX;
@@ -197,7 +197,7 @@ fn between(first: Address, last: Address, is_sure: bool) -> Option<Range> {
 }
 
 /// The fewest that hold just these addresses.
-pub(super) fn networks(first: Address, last: Address) -> Vec<Network> {
+pub fn networks(first: Address, last: Address) -> Vec<Network> {
     let widest = |start: Address| {
         let room = last.checked_sub(start)?.checked_add(1).map_or(128, Address::ilog2);
         Some(Network::new(start, (128 - start.trailing_zeros().min(room)) as u8))

@@ -30,7 +30,7 @@ static AGENT_OR_PATH: LazyLock<Regex> =
 
 /// Closes the spaces of `evil [.] com` and `10.1.2.0 255.255.255.0`, and gives the rows of a Markdown table tabs for bars.
 /// Snort's `|04|evil|03|com|00|` is no row.
-pub(super) fn tidy(text: &str) -> Cow<'_, str> {
+pub fn tidy(text: &str) -> Cow<'_, str> {
     static UNTIDY: LazyLock<Regex> = LazyLock::new(|| {
         regex(concat!(
             r"(?imR)(?<verbatim>^[^A-Za-z\n]{0,8}text:.*|^ *\|[0-9a-f]{2}\|\S*\|00\| *$)| ?[\[({] ?(?:\.|dot|at|@) ?[\])}] ?|^ *\|(?<row>.*[^|\n].*)\| *$",
@@ -98,7 +98,7 @@ fn cells(line: &str, separator: char) -> impl Iterator<Item = &str> {
 }
 
 /// The folder is often the one in which the list's author kept the sample.
-pub(super) fn without_folder(path: &str) -> &str {
+pub fn without_folder(path: &str) -> &str {
     path.rsplit(['/', '\\']).next().unwrap_or(path)
 }
 
@@ -124,7 +124,7 @@ pub(super) fn content(line: &str) -> &str {
 }
 
 /// Whether a line's [`content`] is nothing, or a heading such as `Domains`.
-pub(super) fn is_only_layout(content: &str) -> bool {
+pub fn is_only_layout(content: &str) -> bool {
     let whole = unwrapped(content.trim());
     whole.is_empty() || is_heading(whole)
 }

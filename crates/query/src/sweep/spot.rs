@@ -10,7 +10,7 @@ use super::hosts::{has_usual_ending, host, regex};
 use crate::text::{find_addresses, is_word_char};
 
 /// What hosts files send names to.
-pub(super) const SINKS: [&str; 4] = ["0.0.0.0", "127.0.0.1", "::1", "::"];
+pub const SINKS: [&str; 4] = ["0.0.0.0", "127.0.0.1", "::1", "::"];
 pub(super) const HASH_DIGITS: [usize; 6] = [32, 40, 56, 64, 96, 128];
 
 /// The URLs, names, addresses, hashes and keys of the text, with their fangs restored. True if it has other words too.

@@ -13,7 +13,7 @@ const QUALIFIERS: &str = "type protocols dstport srcport size mimetype requestme
 
 /// Each value that a STIX pattern compares with, or the comparison and why it cannot be searched for. None if
 /// the text is no pattern. Values joined by AND are searched for one by one, which can only find more.
-pub(super) fn stix(text: &str) -> Option<Vec<Result<Indicator, (&str, String)>>> {
+pub fn stix(text: &str) -> Option<Vec<Result<Indicator, (&str, String)>>> {
     static START: LazyLock<Regex> =
         LazyLock::new(|| regex(r"^[( ]*\[[( ]*[a-z][a-z0-9-]+:[a-z_]+\S* ?[=!<>A-Z]"));
     static COMPARISON: LazyLock<Regex> = LazyLock::new(|| {
@@ -56,7 +56,7 @@ pub(super) fn stix(text: &str) -> Option<Vec<Result<Indicator, (&str, String)>>>
 }
 
 /// Whether some of a pattern's comparisons must hold together.
-pub(super) fn is_conjunction(pattern: &str) -> bool {
+pub fn is_conjunction(pattern: &str) -> bool {
     static TOKEN: LazyLock<Regex> = LazyLock::new(|| regex(r"'(?:[^'\\]|\\.)*'|[A-Z]+"));
     TOKEN.find_iter(pattern).any(|it| matches!(it.as_str(), "AND" | "FOLLOWEDBY"))
 }

@@ -8,11 +8,9 @@ use super::columns::Columns;
 use super::doubts::DoubtKind;
 use super::entry::{has_shape, kind_named};
 use super::hosts::is_file_name;
-use super::ranges::{End, Ends, networks};
+use super::ranges::{End, Ends};
 use super::remarks::{QUOTES, content};
-use super::rows::Rows;
 use super::titles::{Role, heads_kinds, is_field_name, is_known};
-use crate::text::parse_address;
 
 /// In a tie the later wins.
 pub(super) const DELIMITERS: [u8; 4] = *b"|\t;,";
@@ -99,7 +97,7 @@ impl Readers {
     }
 
     /// The line's cells by the delimiter that gives the most.
-    pub fn widest(&mut self, line: &str, may_part: impl Fn(char) -> bool) -> Option<(usize, Vec<String>)> {
+    fn widest(&mut self, line: &str, may_part: impl Fn(char) -> bool) -> Option<(usize, Vec<String>)> {
         let line = format!("{line}\n");
         let readings = (0..DELIMITERS.len())
             .filter(|&at| may_part(DELIMITERS[at].into()))
@@ -129,13 +127,6 @@ impl Readers {
         let is_header = is_sure && table.titles.iter().any(|it| it.role == Role::Listed)
             || has_end(End::First) && has_end(End::Last);
         (is_expected && has_chosen || is_header && !cells.iter().any(|it| is_value(it))).then_some(table)
-    }
-
-    /// The table that the line heads in a file that is known to be one, though none of its titles may be.
-    pub fn declared(&mut self, line: &str) -> Option<Table> {
-        let (delimiter, cells) =
-            self.widest(line, |_| true).filter(|_| line.len() <= MOST_BYTES_OF_A_HEADER)?;
-        (cells.len() > 1 && !cells.iter().any(|it| is_value(it))).then(|| Table::titled(delimiter, &cells))
     }
 
     /// The table that the line would be the first row of. Its columns have only numbers.
@@ -329,7 +320,7 @@ impl Table {
         standing: Standing,
         builder: &mut Builder,
     ) -> Added {
-        let (mut ends, mut taken, first_entry) = (Ends::default(), Vec::new(), builder.next_row());
+        let (mut ends, mut taken) = (Ends::default(), Vec::new());
         let (surplus, mut reach) = (self.surplus(cells.len()), 0);
         // Only a row that gives a chosen cell may have others left out.
         let is_narrowed = (0..cells.len()).any(|at| self.is_chosen(at, &builder.columns));
@@ -354,12 +345,8 @@ impl Table {
                 }
                 continue;
             };
-            let first_of_cell = builder.next_row();
             builder.add_cell(name, role, cell)?;
             builder.add_ranges(title.and_then(|it| ends.with(it.end?, cell)))?;
-            if let Some(rows) = builder.rows.as_mut().filter(|_| is_narrowed && role == Role::Listed) {
-                rows.mark_keys(first_of_cell, Some(name));
-            }
             taken.push(&**cell);
         }
         // Two stray quotes look like one cell that holds delimiters or lines.
@@ -380,40 +367,6 @@ impl Table {
             }
         }
         // A range or a network may lie across cells.
-        let first_implied = builder.next_row();
-        builder.add_implied(&taken.join("\t"))?;
-        if let Some(rows) = &mut builder.rows {
-            match is_narrowed {
-                true => rows.mark_keys(first_implied, None),
-                false => self.add_keys(first_entry, cells, rows),
-            }
-            rows.end_row(first_entry, (0..).map(|at| self.name(at)).zip(cells));
-        }
-        Ok(())
-    }
-
-    fn name(&self, at: usize) -> String {
-        self.titles
-            .get(at)
-            .map(|it| it.text.clone())
-            .filter(|it| !it.is_empty())
-            .unwrap_or_else(|| self.number(at))
-    }
-
-    /// Its first cell, or the range that starts there.
-    fn add_keys(&self, first: usize, cells: &[String], rows: &mut Rows) {
-        let (at, has_known_title) =
-            (usize::from(self.has_frame), self.titles.iter().any(|it| it.role <= Role::File));
-        let end = |wanted| {
-            let place = self.titles.iter().position(|it| it.end == Some((wanted, true)))?;
-            Some((place, parse_address(cells.get(place)?.as_bytes())?))
-        };
-        let keys = match (end(End::First), end(End::Last)) {
-            (Some((place, from)), Some((_, to))) if place == at && from <= to => {
-                networks(from, to).iter().map(ToString::to_string).collect()
-            }
-            _ => cells[at..=at].to_vec(),
-        };
-        keys.iter().for_each(|key| rows.add_key(first, (&self.name(at), key), has_known_title));
+        builder.add_implied(&taken.join("\t"))
     }
 }

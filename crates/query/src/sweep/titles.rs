@@ -25,7 +25,7 @@ const FIELD_GROUPS: &str = "agent client destination dns ecs email event file ho
 
 /// The later it comes here, the less is taken from a value.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Role {
+pub enum Role {
     /// Each is an entry, whatever it looks like.
     Listed,
     File,
@@ -62,7 +62,7 @@ pub(super) fn heads_kinds(title: &str) -> bool {
 }
 
 /// Such as `source.ip`, which has the shape of a host's name.
-pub(super) fn is_field_name(key: &str) -> bool {
+pub fn is_field_name(key: &str) -> bool {
     let is_in_group = key.split_once('.').is_some_and(|(first, _)| is_among(FIELD_GROUPS, first));
     !has_usual_ending(key) && !key.contains(['/', '@']) && (is_in_group || Role::of(key) != Role::Other)
 }

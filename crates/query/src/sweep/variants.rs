@@ -57,7 +57,7 @@ fn without_markup(text: &str) -> Vec<String> {
 }
 
 /// None if markup has escaped none.
-pub(super) fn with_plain_ampersands(text: &str) -> Option<String> {
+pub fn with_plain_ampersands(text: &str) -> Option<String> {
     static ESCAPE: LazyLock<Regex> = LazyLock::new(|| regex("&(?:(?:amp|#0*38|#x26);)+"));
     ESCAPE.is_match(text).then(|| ESCAPE.replace_all(text, "&").into_owned())
 }

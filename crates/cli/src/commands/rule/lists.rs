@@ -1,12 +1,13 @@
 //! Gives rules their lists from files. A test needs no node, so it cannot have the stored ones.
 
 use anyhow::{Context, Result, ensure};
+use spoor_lists::{FeedOptions, Header, read_entries};
 use spoor_model::Environment;
-use spoor_query::{Feed, FeedOptions, Lists, Members};
+use spoor_query::{Lists, Members};
 use spoor_rules::{Rule, RuleSet};
 
 use crate::commands::list::is_a_table;
-use crate::commands::sweep::read_list;
+use crate::commands::sweep::read_file;
 
 /// Each list is `NAME=FILE`, or `NAME:COLUMN=FILE`. With `only_samples`, those that no sample can reach may be left out.
 pub fn with_lists(rules: Vec<Rule>, files: &[String], only_samples: bool) -> Result<Vec<Rule>> {
@@ -19,10 +20,9 @@ pub fn with_lists(rules: Vec<Rule>, files: &[String], only_samples: bool) -> Res
         let mut parts = name.split(':').map(str::to_owned);
         let (name, columns, now) =
             (parts.next().unwrap_or_default(), parts.collect(), Environment::system().now());
-        let options = FeedOptions { columns, is_table: is_a_table(file.as_ref()), takes_keys: None, now };
-        let feed = Feed::read(read_list(file.as_ref())?.0.as_bytes(), &options)?;
-        feed.missing_column.map_or(Ok(()), Err)?;
-        lists.insert(name, Members::of_entries(&feed.entries).into());
+        let header = if is_a_table(file.as_ref()) { Header::Said } else { Header::NotSaid };
+        let entries = read_entries(&read_file(file.as_ref())?, FeedOptions { columns, header, now })?;
+        lists.insert(name, Members::of_entries(&entries).into());
     }
     let set = RuleSet::compile(rules.clone());
     let tested = rules.iter().filter(|rule| !only_samples || rule.has_samples());

@@ -7,7 +7,7 @@ use super::Gives::Anything;
 use super::Takes::{self, Any, Number};
 use super::{Call, Definition, define};
 use crate::compute::value::Value;
-use crate::text::{Network, to_ip};
+use crate::text::{Network, host_of_endpoint, to_ip};
 
 const USUAL_IPV6_PREFIX: i64 = 64;
 
@@ -30,7 +30,9 @@ fn network(of: &[Value<'_>], _: &Call<'_>) -> Option<Value<'static>> {
 
 fn holds(network: &Value<'_>, address: &Value<'_>, _: &Call<'_>) -> Option<bool> {
     let network = Network::parse(&network.text()?)?;
-    Some(address.address().is_some_and(|address| network.contains(address)))
+    let Some(text) = address.text() else { return Some(false) };
+    let host = host_of_endpoint(text.as_bytes(), |_| true).unwrap_or(text.as_bytes());
+    Some(address.address().is_some_and(|address| network.holds(address, host)))
 }
 
 fn is_private(address: &Value<'_>, _: &Value<'_>, _: &Call<'_>) -> Option<bool> {

@@ -1,0 +1,193 @@
+//! What one cell of a table, or one member of an object, gives.
+
+use spoor_query::shapes::{Role, is_lookalike, is_rounded_by_a_sheet, tidy, without_folder};
+use spoor_query::{Indicator, Target, refang};
+
+use super::piece::Piece;
+use super::stix;
+use super::value::{Read, Run, key, parse};
+
+/// What tables put in a cell that has no value.
+const BLANKS: [&str; 4] = ["n/a", "none", "null", "unknown"];
+/// Collections of samples are full of names such as `i` and `x86`, which are in every log.
+const SHORTEST_BARE_FILE_NAME: usize = 5;
+/// In one description, which is named as passed over anyway.
+const MOST_MENTIONS: usize = 64;
+const MOST_BYTES_OF_A_KEY_WITH_PARTS: usize = 8 << 10;
+
+/// What a column's cells are to the list.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Use {
+    /// Each is an indicator and a key, even `none`.
+    Chosen,
+    /// Each is an indicator, whatever it looks like.
+    Indicators,
+    FileNames,
+    /// One that has the shape of an indicator is one.
+    ByShape,
+    /// A name or a URL here is more likely a victim's or a source's.
+    AddressesAndHashes,
+    LeftOut,
+}
+
+impl Use {
+    /// Where no column is chosen. `is_beside` says that another title tells where the indicators are.
+    pub fn of(title: &str, role: Role, is_beside: bool) -> Self {
+        match role {
+            // As in Zeek's `meta.url`, which is where the indicator was reported.
+            _ if title.starts_with("meta.") => Self::AddressesAndHashes,
+            Role::Listed => Self::Indicators,
+            Role::File => Self::FileNames,
+            Role::Other if !is_beside || words_of(title).any(|it| Role::of(it) == Role::Listed) => {
+                Self::ByShape
+            }
+            _ => Self::AddressesAndHashes,
+        }
+    }
+}
+
+/// Those of `c2_domain` and of `c2Domain`.
+fn words_of(title: &str) -> impl Iterator<Item = &str> {
+    let last_capital = title.rfind(char::is_uppercase).map(|at| &title[at..]);
+    title.split(|c: char| !c.is_alphanumeric()).chain(last_capital)
+}
+
+pub(super) struct Cell<'a> {
+    pub title: &'a str,
+    pub text: &'a str,
+    pub usage: Use,
+    pub is_key: bool,
+}
+
+/// Adds the entries of one row. `is_untitled` says that no title tells where its indicators are.
+pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<'a>>, is_untitled: bool) {
+    let (first, mut names) = (piece.entries.len(), Vec::new());
+    for cell in cells.filter(|it| !it.text.is_empty()) {
+        let own = piece.entries.len();
+        let is_whole_key = add_indicators(piece, &cell, is_untitled);
+        if cell.usage == Use::FileNames || cell.usage == Use::Chosen && Role::of(cell.title) == Role::File {
+            names.extend(own..piece.entries.len());
+        }
+        if cell.is_key {
+            piece.name_key(cell.title);
+        }
+        if cell.is_key && is_whole_key {
+            let at = add_key(piece, own, cell.text);
+            piece.untitled_keys.extend(is_untitled.then_some(at));
+        }
+    }
+    // `svchost.exe` beside a hash says what that file was called, and not that every file of the name is bad.
+    if !names.is_empty() && piece.has_hash(first) {
+        for entry in names.into_iter().rev() {
+            let name = &mut piece.entries[entry];
+            if name.target.kind() != "hash" {
+                name.is_indicator = false;
+                piece.narrowing += 1;
+                if !name.is_key {
+                    piece.entries.remove(entry);
+                }
+            }
+        }
+    }
+}
+
+/// Gives its place among the entries, of which those from `own` on are this cell's.
+fn add_key(piece: &mut Piece, own: usize, cell: &str) -> usize {
+    // Most keys have just been read as an indicator.
+    if let [only] = &mut piece.entries[own..]
+        && only.text == cell
+        && !matches!(only.target, Target::Word(_) if cell.contains([':', '=']))
+    {
+        only.is_key = true;
+        return own;
+    }
+    let key = key(cell);
+    match piece.entries[own..].iter().position(|it| it.text == key.text && it.target == key.target) {
+        Some(at) => {
+            piece.entries[own + at].is_key = true;
+            own + at
+        }
+        None => {
+            piece.push(key, false, true);
+            piece.entries.len() - 1
+        }
+    }
+}
+
+/// False if the cell as a whole is no value that a log could have.
+fn add_indicators(
+    piece: &mut Piece,
+    &Cell { title, text, usage, is_key }: &Cell<'_>,
+    is_untitled: bool,
+) -> bool {
+    let text = text.trim();
+    let is_blank = !text.contains(char::is_alphanumeric)
+        || usage != Use::Chosen && BLANKS.iter().any(|it| it.eq_ignore_ascii_case(text));
+    if is_blank || usage == Use::LeftOut {
+        return true;
+    }
+    if matches!(usage, Use::Chosen | Use::Indicators | Use::ByShape) && stix::add_pattern(piece, text) {
+        return false;
+    }
+    let tidied = if text.contains(' ') { tidy(text) } else { text.into() };
+    let run = Run::first_in(&tidied);
+    match usage {
+        Use::Chosen | Use::Indicators if is_rounded_by_a_sheet(text) => {
+            piece.reject(text, "a spreadsheet has rounded this number; save its column as text");
+        }
+        Use::Chosen | Use::Indicators => match run {
+            Some(run) if run.comes_first() || is_name_of_its_hash(&run) => {
+                piece.narrowing += u64::from(!run.comes_first());
+                // A cell may list several keys, but a part of one value is none.
+                let (is_all, are_several) = (run.is_all(), run.indicators.len() > 1);
+                for read in run.indicators {
+                    let is_whole = read.as_ref().is_ok_and(|it| it.text == tidied);
+                    piece.add(read, is_key && is_all && (are_several || is_whole));
+                }
+                return text.len() <= MOST_BYTES_OF_A_KEY_WITH_PARTS;
+            }
+            _ => text
+                .lines()
+                .map(str::trim)
+                .filter(|it| !it.is_empty())
+                .for_each(|it| piece.add(parse(it), false)),
+        },
+        Use::FileNames if text.len() < SHORTEST_BARE_FILE_NAME && !text.contains('.') => {
+            piece.pass_over(title, text)
+        }
+        Use::FileNames => {
+            let name =
+                Some(without_folder(text)).filter(|it| !it.is_empty() && !run.is_some_and(|it| it.is_all()));
+            piece.add(parse(name.unwrap_or(text)), false);
+        }
+        _ => {
+            let is_taken = |it: &Indicator| match it.target.kind() {
+                "address" | "network" | "hash" => true,
+                "domain" if is_lookalike(&it.text) => false,
+                // Nobody makes a source unclickable.
+                _ => usage == Use::ByShape || refang(&it.text) != it.text,
+            };
+            let is_wanted = |read: &Read| read.as_ref().map_or(usage == Use::ByShape && !is_key, is_taken);
+            // Where no title says which cells are indicators, they may stand in a description.
+            let may_have_words = is_untitled && !is_key && usage == Use::ByShape;
+            if !run.as_ref().is_some_and(|run| run.is_all() && run.indicators.iter().all(is_wanted)) {
+                piece.pass_over(title, text);
+            }
+            let runs = std::iter::successors(run.filter(|it| may_have_words || it.is_all()), |it| {
+                Run::first_in(it.after)
+            });
+            runs.take(MOST_MENTIONS)
+                .flat_map(|it| it.indicators)
+                .filter(is_wanted)
+                .for_each(|read| piece.add(read, false));
+        }
+    }
+    true
+}
+
+/// MISP joins the two with a bar.
+fn is_name_of_its_hash(run: &Run<'_>) -> bool {
+    run.before.ends_with('|')
+        && run.after.is_empty()
+        && matches!(&run.indicators[..], [Ok(it)] if it.target.kind() == "hash")
+}

@@ -1,0 +1,165 @@
+//! A file has one kind, encoding and delimiter, and gives only what is meant to be matched.
+
+use std::io::Cursor;
+
+use serde_json::{Value, json};
+use spoor_lists::{Changes, Limits, Rank, Update};
+
+use crate::{Rig, watched};
+
+const MD5: &str = "d41d8cd98f00b204e9800998ecf8427e";
+
+/// The indicators, sorted and parted by `¦`.
+async fn read(update: &Update, file: impl AsRef<[u8]>) -> (String, Changes) {
+    let rig = Rig::start(Limits { whole_text_bytes: 1_000, ..Limits::default() }).await;
+    let (_, changes) = rig.lists.update(update, Cursor::new(file.as_ref().to_vec())).await.unwrap();
+    let mut texts =
+        Vec::from_iter(rig.entries_after(Rank::default()).await.into_iter().map(|it| it.listed.text));
+    texts.sort();
+    (texts.join("¦"), changes)
+}
+
+fn table() -> Update {
+    Update { is_table: Some(true), ..watched() }
+}
+
+async fn assert_clear(update: &Update, cases: &[(&str, &str)]) {
+    for (file, expected) in cases {
+        let (indicators, changes) = read(update, file).await;
+        assert_eq!((&*indicators, changes.rejected, changes.warnings), (*expected, vec![], vec![]), "{file}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_table_has_one_header_and_every_other_record_is_a_row() {
+    let cases = [
+        ("Konto;Name, Vorname\r\nann;Example, Ann\r\nbob;Sample, Bob\r\n", "ann¦bob"),
+        ("user\tname, first\nann\tExample, Ann\n", "ann"),
+        ("sep=|\nuser|a,b,c\nann|1,2,3\n", "ann"),
+        ("user,team,access\nbob,network,email\ncy,legal,vault\n", "bob¦cy"),
+        ("group\nSales (EMEA)\nIT - Helpdesk\nTeam #4\na;b\n", "IT - Helpdesk¦Sales (EMEA)¦Team #4¦a;b"),
+        ("client.userAgent,count\n\"curl, new\",1\n", "curl, new"),
+        ("ip,\"Last seen\n(UTC)\"\n203.0.113.9,2026-01-01\n", "203.0.113.9"),
+        ("login,office,note\nann,Paris,x\n\nbob,Berlin\n", "ann¦bob"),
+        ("key,pattern,revoked\nk-two,reports,true\n", "reports"),
+        ("user,team\rann,red\ruser,team\r#general,blue\r", "#general¦ann"),
+        ("Weekly report,,\n,,\nip,actor,seen\n203.0.113.9,bear,today\n", "203.0.113.9"),
+        ("ip,note\n203.0.113.9,\"5 inch\n203.0.113.10,x\n", "203.0.113.10¦203.0.113.9"),
+        (
+            "id,url,target\n1,https://a.example/#ann@corp.example,Amazon.com\n",
+            "https://a.example/#ann@corp.example",
+        ),
+        ("ip,c2_domain,note\n203.0.113.9,a.example,imitates b.example\n", "203.0.113.9¦a.example"),
+        ("date,description\n2026-01-01,C2 at 203.0.113.9\n", "203.0.113.9"),
+        ("account,note\nann_corp.example#EXT#@tenant.example,left\n", "ann_corp.example#EXT#@tenant.example"),
+        ("1.0.0.0,1.0.0.255,AU\n1.0.1.0,1.0.1.127,CN\n", "1.0.0.0/24¦1.0.1.0/25"),
+        ("a.example\nb.example\n", "a.example¦b.example"),
+        ("Details,,Values\nindicator,actor,score\na.example,bear,2\n", "a.example"),
+        ("```csv\nuser;team\nann;red\n```\n", "ann"),
+    ];
+    assert_clear(&table(), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_needs_no_options() {
+    let bazaar = format!(
+        "# A feed\n# \"seen\",\"md5_hash\",\"file_name\"\n\"2026\", \"{MD5}\", \"a, b.exe\"\n# 1 entry\n"
+    );
+    let zeek = "#fields\tindicator\tindicator_type\tmeta.url\na.example\tIntel::DOMAIN\thttp://b.example/c\n";
+    let hosts = "127.0.0.1 localhost\n::1 localhost\n255.255.255.255 broadcasthost\n0.0.0.0 a.example b.example # c.example\n";
+    let cases = [
+        (&*bazaar, MD5),
+        (zeek, "a.example"),
+        (hosts, "a.example¦b.example"),
+        (
+            "[Adblock Plus 2.0]\n! A list\n||a.example^$third-party\n@@||b.example^\nc.example##.ad\n",
+            "a.example",
+        ),
+        (
+            "; DROP\n1.10.16.0/20 ; SBL1\n203.0.113.9\t8\n203.0.113.10#4#2\n",
+            "1.10.16.0/20¦203.0.113.10¦203.0.113.9",
+        ),
+        ("Doe, John\nSales (EMEA)\nmimikatz # a tool\n", "Doe, John¦Sales (EMEA)¦mimikatz"),
+        ("| ip | note |\n|---|---|\n| 203.0.113.9 | x |\n", "203.0.113.9"),
+        (
+            r#"{"source":"https://b.example/c","data":[{"ipAddress":"203.0.113.9","family":"win.qakbot"}]}"#,
+            "203.0.113.9",
+        ),
+    ];
+    assert_clear(&watched(), &cases).await;
+    assert_clear(&Update { columns: Some(vec!["indicator".into()]), ..watched() }, &[(zeek, "a.example")])
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_ambiguous_is_named() {
+    for (update, file, named) in [
+        (table(), "a,b;c\nann,x;y\n", "`sep=;`"),
+        (table(), "user,team\nann,red,blue\n", "more cells"),
+        (table(), "Staff\nuser,team\nann,red\n", "no title"),
+        (table(), "evil.ninja,x\nbad.example,y\n", "may be a row"),
+        (table(), "Details,,Values\nuser,team,cost\nann,red,2\n", "no title"),
+        (watched(), "user,team\nann,red\n", "--header"),
+        (watched(), "a.example\nIt calls b.example daily\n", "among other words"),
+        (watched(), "a.example\nTeam #4\n", "remark"),
+        (watched(), "{\"ip\":\"10.0.0.1\"}\n{\"ip\":10.0.0.2}\n", "broken"),
+    ] {
+        let changes = read(&update, file).await.1;
+        let said = format!("{:?} {:?}", changes.warnings, changes.rejected);
+        assert!(said.contains(named), "{file}: {said}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_node_decodes_a_file_once_and_says_how() {
+    let text = "login;office\r\njosé;München\r\n";
+    let utf16 = Vec::from_iter(format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes));
+    let latin = Vec::from_iter(text.chars().map(|c| c as u8));
+    for (file, encoding, warnings) in
+        [(text.into(), "UTF-8", 0), (utf16, "UTF-16", 0), (latin, "Windows-1252", 1)]
+    {
+        let (indicators, Changes { added, read_as, warnings: said, .. }) = read(&table(), file).await;
+        assert_eq!((&*indicators, added, said.len()), ("josé", 1, warnings));
+        assert_eq!((read_as.kind, read_as.encoding, read_as.delimiter), ("table", encoding, Some(';')));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stix_and_misp_give_only_their_indicators_and_attributes() {
+    let indicator = |id: u32, name: &str| json!({ "type": "indicator", "id": format!("indicator--{id}"), "pattern": format!("[domain-name:value = '{name}']") });
+    let with = |mut object: Value, key: &str, value: Value| {
+        object[key] = value;
+        object
+    };
+    let objects = [
+        indicator(1, "a.example"),
+        indicator(2, "revoked.example"),
+        json!({ "type": "domain-name", "id": "domain-name--1", "value": "revoked.example" }),
+        json!({ "type": "file", "id": "file--1", "name": "lsass.exe", "hashes": { "MD5": MD5 } }),
+        json!({ "type": "indicator", "id": "indicator--3", "pattern_type": "sigma", "pattern": "title: x\nip: 10.0.0.53" }),
+        json!({ "type": "note", "id": "note--1", "content": "x".repeat(5_000) }),
+        with(indicator(2, "revoked.example"), "revoked", true.into()),
+    ];
+    let lines = String::from_iter(objects.iter().map(|it| format!("{it}\n")));
+    for file in [lines, format!("{:#}", json!({ "type": "bundle", "objects": objects }))] {
+        let (indicators, changes) = read(&watched(), file).await;
+        assert_eq!((&*indicators, changes.rejected_count, changes.read_as.kind), ("a.example", 1, "stix"));
+    }
+    let observables = json!({ "type": "bundle", "objects": objects[2..4] }).to_string();
+    assert_eq!(read(&watched(), observables).await.0, format!("{MD5}¦revoked.example"));
+
+    let attribute = |kind: &str, value: &str| json!({ "type": kind, "value": value, "to_ids": true });
+    let event = json!({ "Event": {
+        "Orgc": { "name": "cert.example" },
+        "Attribute": [attribute("ip-dst|port", "203.0.113.9|80"), attribute("yara", "rule x {\n}"), attribute("link", "https://b.example/c")],
+        "Object": [
+            { "name": "file", "Attribute": [attribute("filename", "rundll32.exe"), attribute("md5", MD5)] },
+            { "name": "domain-ip", "deleted": true, "Attribute": [attribute("domain", "gone.example")] },
+        ],
+    }});
+    let (indicators, changes) = read(&watched(), event.to_string()).await;
+    assert_eq!(
+        (indicators, changes.rejected_count, changes.read_as.kind),
+        (format!("203.0.113.9¦{MD5}"), 1, "misp")
+    );
+}
