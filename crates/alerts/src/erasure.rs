@@ -218,10 +218,12 @@ impl Dismissed {
             while let Some(found) = rows.next().await {
                 match found {
                     Searched::Row(row) => drop(lines.remove(&row.raw)),
-                    Searched::Gap(time, reason) if time.covers(self.times_to_search()) => {
+                    Searched::Gap(time, reason) | Searched::LastingGap(time, reason)
+                        if time.covers(self.times_to_search()) =>
+                    {
                         return Err(AlertsError::Unavailable(reason));
                     }
-                    Searched::Gap(_, reason) => gap = Some(reason),
+                    Searched::Gap(_, reason) | Searched::LastingGap(_, reason) => gap = Some(reason),
                 }
             }
             let was_alone = texts.len() == 1;

@@ -64,7 +64,7 @@ pub use crate::destination::{
 };
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
-pub use crate::first_seen::{Found, GapKind, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};
+pub use crate::first_seen::{Found, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};
 pub use crate::history::History;
 pub use crate::hunting::HuntLimits;
 use crate::hunting::Hunter;

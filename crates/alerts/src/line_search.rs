@@ -15,6 +15,8 @@ pub enum Searched {
     Row(SearchedRow),
     /// Indexed lines of this time could not be read, for this reason.
     Gap(TimeRange, String),
+    /// Likewise, and another search would fare no better.
+    LastingGap(TimeRange, String),
 }
 
 pub(crate) fn no_search() -> LineSearch {

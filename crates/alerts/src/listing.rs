@@ -172,7 +172,7 @@ impl Section {
                 let first_seen = first.map(|it| {
                     it.values.iter().cloned().map(|(field, value)| (field, value.into())).collect()
                 });
-                let unconfirmed = first.and_then(|it| it.unconfirmed.clone());
+                let unconfirmed = counted.unconfirmed().cloned();
                 let time_guessed = first.is_some_and(|it| it.time_guessed)
                     || matches!(counted, Counted::NothingAtAGuessedTime)
                     || listing.is_some_and(|it| it.time_guessed)

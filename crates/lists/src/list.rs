@@ -177,8 +177,7 @@ impl List {
 
     /// Spoor's own logs hold whatever anybody has searched for, so no list is watched in them.
     pub fn reads(&self, source: &Source) -> bool {
-        self.reads_name(&source.name)
-            || source.settings.split_from.as_ref().is_some_and(|it| self.reads_name(it))
+        source.names().any(|name| self.reads_name(name))
     }
 
     pub fn reads_name(&self, source: &str) -> bool {
@@ -239,9 +238,7 @@ impl List {
     /// Says so if it is watched in a source that is not there, as after a misspelling.
     pub fn warning_on_sources(&self, snapshot: &Snapshot) -> Option<String> {
         let names_one = |pattern: &str| {
-            let mut names = snapshot
-                .sources()
-                .flat_map(|it| [&it.source.name].into_iter().chain(&it.source.settings.split_from));
+            let mut names = snapshot.sources().flat_map(|it| it.source.names());
             names.any(|name| self.reads_name(name) && covers(pattern, name))
         };
         let unknown = self.settings.sources.iter().find(|it| self.settings.watch && !names_one(it))?;

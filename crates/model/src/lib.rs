@@ -3,6 +3,7 @@
 mod alert;
 mod environment;
 mod file;
+mod gap;
 pub mod names;
 mod object;
 pub mod rotation;
@@ -16,6 +17,7 @@ mod version;
 pub use alert::{Alert, AlertBatchMeta, AlertId, Level, RuleInfo};
 pub use environment::{Clock, Environment, Signature, SystemClock};
 pub use file::{BlockInfo, FIRST_ASIDE, FileId, FileRef, Reading};
+pub use gap::GapKind;
 pub use object::{ObjectId, ObjectKind, Seq};
 pub use segment::{SegmentId, SegmentMeta};
 pub use size::size_text;

@@ -24,6 +24,11 @@ impl Source {
     pub fn is_internal(&self) -> bool {
         self.name.starts_with('_')
     }
+
+    /// Its own, and that of the source that it was split from. Whatever names either one means this source too.
+    pub fn names(&self) -> impl Iterator<Item = &String> {
+        [&self.name].into_iter().chain(&self.settings.split_from)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,9 +6,9 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use spoor_alerts::{LineSearch, Searched};
 use spoor_catalog::{Catalog, Snapshot};
-use spoor_model::TimeRange;
+use spoor_model::{GapKind, TimeRange};
 use spoor_rules::BacktestSearch;
-use spoor_search::{Event, GapCode, SearchRequest, Uncovered};
+use spoor_search::{Event, GapCode, SearchError, SearchRequest, Uncovered};
 
 use crate::state::Node;
 
@@ -41,18 +41,11 @@ async fn start(
         principal: PRINCIPAL.to_owned(),
         ..SearchRequest::default()
     };
-    let events = node.searcher.search(request).await.map_err(|error| error.to_string())?;
-    // No verdict waits for a file that has failed or awaits a new reading, for undecoded text, or for expired lines.
-    // The rule itself judges the files of a backfill, whose lag holds its verdicts.
-    let is_awaited = |it: &Uncovered| {
-        !matches!(
-            it.code,
-            GapCode::Backfill
-                | GapCode::FilesFailed
-                | GapCode::OlderReading
-                | GapCode::Undecoded
-                | GapCode::Expired
-        )
+    let events = match node.searcher.search(request).await {
+        Err(error @ SearchError::OverLimit(_)) => {
+            return Ok(stream::iter([Searched::LastingGap(time, error.to_string())]).boxed());
+        }
+        started => started.map_err(|error| error.to_string())?,
     };
     let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);
     let mut has_ended = false;
@@ -64,11 +57,19 @@ async fn start(
         }],
         Event::Summary(summary) => {
             has_ended = true;
-            let gap = |Uncovered { from, to, reason, .. }| Searched::Gap(TimeRange { from, to }, reason);
-            summary.uncovered.into_iter().filter(is_awaited).map(gap).collect()
+            summary.uncovered.into_iter().filter_map(gap_of).collect()
         }
         Event::Error { error } => vec![Searched::Gap(time, error)],
         _ => Vec::new(),
     };
     Ok(events.chain(cut_short).map(convert).flat_map(stream::iter).boxed())
+}
+
+fn gap_of(Uncovered { from, to, code, reason, .. }: Uncovered) -> Option<Searched> {
+    // These hide no line that is indexed. The rule itself judges the commits that bring theirs.
+    if matches!(code, GapCode::Backfill | GapCode::FilesFailed | GapCode::OlderReading | GapCode::Undecoded) {
+        return None;
+    }
+    let gap = if code.kind()? == GapKind::Lasting { Searched::LastingGap } else { Searched::Gap };
+    Some(gap(TimeRange { from, to }, reason))
 }

@@ -2,9 +2,9 @@
 
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
-use spoor_alerts::{Found, GapKind, HistoryGap, HistorySearch, HistorySearcher};
-use spoor_model::{TimeRange, Timestamp};
-use spoor_search::{Event, GapCode, SearchError, SearchRequest, Searcher, Uncovered};
+use spoor_alerts::{Found, HistoryGap, HistorySearch, HistorySearcher};
+use spoor_model::{GapKind, TimeRange, Timestamp};
+use spoor_search::{Event, SearchError, SearchRequest, Searcher, Uncovered};
 
 const PRINCIPAL: &str = "(first sightings)";
 
@@ -75,13 +75,5 @@ impl HistorySearcher for HistorySearches {
 }
 
 fn gap_of(Uncovered { source, from, to, code, reason, .. }: Uncovered) -> Option<HistoryGap> {
-    use GapCode::*;
-    let kind = match code {
-        Limit | Expired => return None,
-        Splitting => GapKind::Moving,
-        Backfill | Restoring | IndexLost => GapKind::Filling,
-        ScanLimit | FilesFailed | FileDeleted | FileUnreadable | Undecoded | OlderReading => GapKind::Lasting,
-        _ => GapKind::Passing,
-    };
-    Some(HistoryGap { kind, source, time: TimeRange { from, to }, reason })
+    Some(HistoryGap { kind: code.kind()?, source, time: TimeRange { from, to }, reason })
 }

@@ -47,7 +47,7 @@ pub fn load_over<'a>(
     allowance: &Allowance,
     saved: impl Fn(&str) -> Option<&'a Rule>,
 ) -> Vec<Result<Rule, Refusal>> {
-    let check = |text: &str, document: &Node, body: &Body| {
+    let check = |text: &str, document: &Node, body: &mut Body| {
         let saved = saved(&id(document)?);
         // In a Sigma rule of an earlier release, the key may be its author's own.
         if saved.is_none_or(|it| it.text() != body.text) {
@@ -159,10 +159,23 @@ impl Rule {
         Ok(Self::parse(text, 0, |_, _, _| Ok(()), &Allowance::default())?.with_version(version))
     }
 
+    /// Likewise, of a release that had no lists. To that, `list(NAME)` was a word and a group.
+    pub fn restore_from_before_lists(text: &str, version: u32) -> Result<Self, Refusal> {
+        let convert = |_: &str, _: &Node, body: &mut Body| {
+            if body.expr.is_some() && !std::mem::take(&mut body.lists).is_empty() {
+                // Its counts are kept under the meaning of its text.
+                body.meaning();
+                body.expr = body.expr.as_ref().map(Expr::with_lists_as_words);
+            }
+            Ok(())
+        };
+        Ok(Self::parse(text, 0, convert, &Allowance::default())?.with_version(version))
+    }
+
     fn parse(
         text: &str,
         lines_before: usize,
-        check: impl Fn(&str, &Node, &Body) -> Result<(), String>,
+        check: impl Fn(&str, &Node, &mut Body) -> Result<(), String>,
         allowance: &Allowance,
     ) -> Result<Self, Refusal> {
         let nameless = |reason| Refusal { rule: None, reason };
@@ -174,11 +187,11 @@ impl Rule {
         let id = id(&document).map_err(nameless)?;
         let mut work = Size::default();
         let mut read = || {
-            let (info, body) = (Arc::new(info(&id, &document)?), Arc::new(body(text, &document, &mut work)?));
-            check(text, &document, &body)?;
+            let (info, mut body) = (Arc::new(info(&id, &document)?), body(text, &document, &mut work)?);
+            check(text, &document, &mut body)?;
             Ok(Self {
                 info,
-                body,
+                body: Arc::new(body),
                 enabled: enabled(&document) != Some(false),
                 is_inherited: false,
                 bound: None,
@@ -205,6 +218,16 @@ impl Rule {
         &self.body.lists
     }
 
+    /// Those that it must be [given](Self::with_lists). A scheduled rule's searches read theirs for themselves.
+    pub fn lists_to_bind(&self) -> &[(String, ListUse)] {
+        if self.schedule().is_some() { &[] } else { self.lists() }
+    }
+
+    /// Only such a rule is run.
+    pub fn is_bound(&self) -> bool {
+        self.bound.is_some() || self.lists_to_bind().is_empty()
+    }
+
     /// Fails if a list that it has been given lacks what it takes of it.
     pub fn check_lists(&self) -> Result<(), Refusal> {
         let members = |name: &str| self.bound.as_ref()?.lists.get(name);
@@ -213,8 +236,8 @@ impl Rule {
         self.lists().iter().try_for_each(check).map_err(|reason| self.refusal(reason))
     }
 
-    /// A rule that has lists runs only with these. Without them it reads `list(NAME)` as words, as 0.4.0 did. Its text and
-    /// meaning stay, so a list that changes does not end a count.
+    /// It is [bound](Self::is_bound) if all its lists are among these. Its text and meaning stay, so a list that changes
+    /// does not end a count.
     pub fn with_lists(&self, lists: &Lists) -> Self {
         let bind = |expr: &Expr| {
             let additions = self
@@ -224,21 +247,19 @@ impl Rule {
                 .and_then(|_| Computation::of_additions(&expr.with_lists(lists)).ok()?);
             Arc::new(Bound { lists: lists.clone(), additions })
         };
-        Self { bound: self.body.expr.as_ref().filter(|_| !self.lists().is_empty()).map(bind), ..self.clone() }
+        let has_all =
+            !self.lists().is_empty() && self.lists().iter().all(|(name, _)| lists.contains_key(name));
+        Self { bound: self.body.expr.as_ref().filter(|_| has_all).map(bind), ..self.clone() }
     }
 
     pub(crate) fn additions(&self) -> Option<&Computation> {
         self.bound.as_ref().map_or(&self.body.additions, |bound| &bound.additions).as_ref()
     }
 
-    /// As it runs.
+    /// As it runs. None unless it is bound, and of a kind that meets records.
     pub(crate) fn expr(&self) -> Option<Cow<'_, Expr>> {
-        let expr = self.body.expr.as_ref()?;
-        Some(match &self.bound {
-            _ if self.lists().is_empty() => Cow::Borrowed(expr),
-            Some(bound) => Cow::Owned(expr.with_lists(&bound.lists)),
-            None => Cow::Owned(expr.with_lists_as_words()),
-        })
+        let expr = self.body.expr.as_ref().filter(|_| self.is_bound())?;
+        Some(self.bound.as_ref().map_or(Cow::Borrowed(expr), |it| Cow::Owned(expr.with_lists(&it.lists))))
     }
 
     /// Its version is 1 after `load`.
@@ -445,7 +466,7 @@ impl Rule {
 
     /// Also by the name of the source that it was split from.
     pub fn reads_source(&self, source: &spoor_model::Source) -> bool {
-        self.reads(&source.name) || source.settings.split_from.as_deref().is_some_and(|it| self.reads(it))
+        source.names().any(|name| self.reads(name))
     }
 }
 
@@ -543,7 +564,8 @@ fn body(text: &str, document: &Node, work: &mut Size) -> Result<Body, String> {
             body.targets.retain(|target| target != "any");
         }
         _ if document.get("schedule").is_some() => {
-            (body.kind, body.schedule) = (RuleKind::Scheduled, Some(Schedule::read(document)?))
+            let schedule = Schedule::read(document)?;
+            (body.kind, body.lists, body.schedule) = (RuleKind::Scheduled, schedule.lists(), Some(schedule));
         }
         _ => {
             let query = spoor_query::parse_saved_rule(document.required_text(section)?);

@@ -43,7 +43,7 @@ fn hash_of_meaning(expr: &Expr) -> u64 {
 }
 
 impl Body {
-    fn meaning(&self) -> Option<u64> {
+    pub(crate) fn meaning(&self) -> Option<u64> {
         *self.meaning.get_or_init(|| self.expr.as_ref().map(hash_of_meaning))
     }
 }

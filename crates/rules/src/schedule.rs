@@ -85,7 +85,7 @@ impl Schedule {
     }
 
     /// The stored lists that those use. Each search reads them for itself.
-    pub fn lists(&self) -> Vec<(String, ListUse)> {
+    pub(crate) fn lists(&self) -> Vec<(String, ListUse)> {
         let queries = self.queries(Timestamp::default());
         queries.iter().flat_map(|it| spoor_query::parse(it)).flat_map(|it| it.lists()).collect()
     }

@@ -43,15 +43,16 @@ impl RuleSet {
         Self { linked: Arc::new(linked), ..Self::default() }
     }
 
-    /// With these lists in the rules that are to have them. It shares the engines that run none of those, so a list
+    /// With these lists in the rules that name them. It shares the engines that run none of those, so a list
     /// that changes does not cost the Sigma rules theirs.
-    pub fn with_lists(&self, lists: &Lists, has_lists: impl Fn(&Rule) -> bool) -> Self {
+    pub fn with_lists(&self, lists: &Lists) -> Self {
+        let has_lists = |rule: &Rule| !rule.lists_to_bind().is_empty();
         let mut linked = Linked::clone(&self.linked);
         for rule in linked.rules.iter_mut().filter(|rule| has_lists(rule)) {
             *rule = rule.with_lists(lists);
         }
         let shared = self.shared.without(|index| has_lists(&linked.rules[index])).into();
-        Self { shared, ..Self::of(linked) }
+        Self { shared, copies: self.copies.clone(), ..Self::of(linked) }
     }
 
     /// The rules that run.
@@ -202,7 +203,7 @@ impl RuleSet {
     /// A rule's expression without its filters, under the names of the records.
     pub(crate) fn own_expr(&self, index: usize, names: &Names) -> Expr {
         let rule = &self.rules()[index];
-        let mut expr = rule.expr().map_or(Expr::TRUE, |it| self.names_for(index, names).apply(&it));
+        let mut expr = rule.expr().map_or(Expr::FALSE, |it| self.names_for(index, names).apply(&it));
         if matches!(rule.kind(), RuleKind::Sigma | RuleKind::Filter) {
             crate::sigma::with_null_as_text(&mut expr);
         }

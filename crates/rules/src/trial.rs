@@ -303,11 +303,12 @@ impl BacktestSearch {
 }
 
 impl CountingBacktest {
-    /// None unless `rule` is of the set, and counts or has `first_seen`.
+    /// None unless `rule` is of the set, counts or has `first_seen`, and reads only [bound](Rule::is_bound) rules.
     pub fn new(rules: &RuleSet, rule: &Rule, sources: &[Source]) -> Option<Self> {
         let index = rules
             .position(rule)
-            .filter(|_| rule.kind() == RuleKind::Counting || rule.first_seen().is_some())?;
+            .filter(|_| rule.kind() == RuleKind::Counting || rule.first_seen().is_some())
+            .filter(|_| rules.bases_of(rule).into_iter().all(Rule::is_bound))?;
         let (rules, mut searches) = (rules.only_for(index), Vec::new());
         for base_rule in rules.base_rules(index) {
             let feeds = &rules.linked.links[base_rule].matches.feeds;

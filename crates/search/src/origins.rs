@@ -3,7 +3,8 @@
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Serialize};
-use spoor_query::{Expr, Input, Matcher};
+use spoor_catalog::Snapshot;
+use spoor_query::{Expr, Input, Matcher, Pattern, Test};
 use spoor_records::Parser;
 
 #[derive(Serialize, Deserialize)]
@@ -37,5 +38,22 @@ impl Origins {
             self.matcher.get_or_init(|| Matcher::new(&self.condition).expect("parsing has checked it"));
         let line = serde_json::json!({ Input::SOURCE_PATH: source, Input::FILE_PATH: file });
         matcher.holds(&Parser::default().parse_line(line.to_string().as_bytes()))
+    }
+}
+
+/// The condition, in which a source passes each test of `@source` that one of its [names](spoor_model::Source::names) passes.
+pub fn by_every_name(condition: &Expr, snapshot: &Snapshot) -> Expr {
+    match condition {
+        Expr::And(terms) => Expr::all(terms.iter().map(|it| by_every_name(it, snapshot))),
+        Expr::Or(terms) => Expr::any(terms.iter().map(|it| by_every_name(it, snapshot))),
+        Expr::Not(inner) => by_every_name(inner, snapshot).negated(),
+        Expr::Leaf(leaf) if leaf.field == Some(Input::SOURCE_PATH.into()) => {
+            let test = Origins { condition: condition.clone(), matcher: OnceLock::new() };
+            let sources = snapshot.sources().map(|it| &it.source);
+            let heirs = sources.filter(|it| it.names().skip(1).any(|name| test.include(name, "")));
+            let is_named = |name| Expr::field(Input::SOURCE_PATH.into(), Test::Pattern(Pattern::whole(name)));
+            Expr::any([condition.clone()].into_iter().chain(heirs.map(|it| is_named(&it.name))))
+        }
+        Expr::Leaf(_) => condition.clone(),
     }
 }

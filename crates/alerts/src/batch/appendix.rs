@@ -91,7 +91,7 @@ impl Batch {
         written_at: Option<Timestamp>,
         has_topics: bool,
     ) -> Result<Self> {
-        let (remains, topics) = if self.meta.alerts <= MATCHES_IN_CATALOG_MAX {
+        let (remains, mut topics) = if self.meta.alerts <= MATCHES_IN_CATALOG_MAX {
             let (remains, topics) = self.remains(encode)?;
             (remains.into_iter().map(|it| it.map(Kept::Here)).collect(), topics)
         } else {
@@ -107,6 +107,8 @@ impl Batch {
             };
             (frames.into_iter().map(|it| it.map(&mut place)).collect(), topics)
         };
+        let snapshot = backend.catalog.latest();
+        topics.iter_mut().flatten().for_each(|it| it.add_other_names(&snapshot));
         let has_topics = has_topics && self.meta.alerts > 0;
         let appendix =
             Appendix { written_at, remains, topics: Trailing(if has_topics { topics } else { Vec::new() }) };

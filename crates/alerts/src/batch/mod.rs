@@ -131,6 +131,9 @@ pub(crate) enum Counted {
     /// Since format 6. A match of a rule with `first_seen`, and such a rule's alert.
     Sighted(Box<Sighting>),
     FirstSeen(Box<FirstSighting>),
+    /// Since format 7. As `Found` and `Scheduled`, with why lines that are missing could undo it.
+    UnconfirmedWindow(Box<RecordedWindow>, String),
+    UnconfirmedPeriod(Box<OfPeriod>, String),
 }
 
 impl Counted {
@@ -139,9 +142,9 @@ impl Counted {
         match self {
             Self::Nothing | Self::NothingAtAGuessedTime | Self::InUnknownSources(_) | Self::Sighted(_) => &[],
             Self::In(sources, _) | Self::AtGuessedTimes(sources, _) => sources,
-            Self::Found(found) => &found.sources,
+            Self::Found(found) | Self::UnconfirmedWindow(found, _) => &found.sources,
             Self::Listed(listing) => listing.flood.as_ref().map_or(&[], |(_, sources)| sources),
-            Self::Scheduled(period) => &period.sources,
+            Self::Scheduled(period) | Self::UnconfirmedPeriod(period, _) => &period.sources,
             Self::FirstSeen(first) => &first.sources,
         }
     }
@@ -151,17 +154,28 @@ impl Counted {
     }
 
     pub fn period(&self) -> Option<&OfPeriod> {
-        if let Self::Scheduled(period) = self { Some(period) } else { None }
+        if let Self::Scheduled(period) | Self::UnconfirmedPeriod(period, _) = self {
+            Some(period)
+        } else {
+            None
+        }
     }
 
     pub fn first_sighting(&self) -> Option<&FirstSighting> {
         if let Self::FirstSeen(first) = self { Some(first) } else { None }
     }
 
+    pub fn unconfirmed(&self) -> Option<&String> {
+        match self {
+            Self::UnconfirmedWindow(_, reason) | Self::UnconfirmedPeriod(_, reason) => Some(reason),
+            _ => self.first_sighting()?.unconfirmed.as_ref(),
+        }
+    }
+
     pub fn listed_bytes(&self) -> usize {
         match self {
             Self::Listed(listing) => listing.bytes(),
-            Self::Scheduled(period) => period.bytes(),
+            Self::Scheduled(period) | Self::UnconfirmedPeriod(period, _) => period.bytes(),
             Self::Sighted(sighting) => sighting.combination.bytes(),
             Self::FirstSeen(first) => first.bytes(),
             _ => 0,
@@ -179,6 +193,7 @@ impl Counted {
             | Self::NothingAtAGuessedTime
             | Self::Listed(_)
             | Self::Scheduled(_)
+            | Self::UnconfirmedPeriod(..)
             | Self::Sighted(_)
             | Self::FirstSeen(_) => {
                 return None;
@@ -186,7 +201,7 @@ impl Counted {
             Self::InUnknownSources(window) => (Vec::new(), window, false),
             Self::In(sources, window) => (sources, window, false),
             Self::AtGuessedTimes(sources, window) => (sources, window, true),
-            Self::Found(found) => return Some(*found),
+            Self::Found(found) | Self::UnconfirmedWindow(found, _) => return Some(*found),
         };
         Some(RecordedWindow { window, sources, times_guessed, readings: None, passage: None })
     }

@@ -20,13 +20,15 @@ impl Entry {
         (self.raw, self.tallies) = (ERASED.to_owned(), Vec::new());
         let window: Option<&mut Window> = match &mut self.counted {
             Counted::Nothing | Counted::NothingAtAGuessedTime | Counted::Listed(_) => None,
-            Counted::Scheduled(period) => return period.fields.clear(),
+            Counted::Scheduled(period) | Counted::UnconfirmedPeriod(period, _) => {
+                return period.fields.clear();
+            }
             Counted::Sighted(_) => return self.counted = Counted::Nothing,
             Counted::FirstSeen(first) => {
                 return first.values.iter_mut().for_each(|(_, it)| *it = ERASED.to_owned());
             }
             Counted::InUnknownSources(it) | Counted::In(_, it) | Counted::AtGuessedTimes(_, it) => Some(it),
-            Counted::Found(found) => Some(&mut found.window),
+            Counted::Found(found) | Counted::UnconfirmedWindow(found, _) => Some(&mut found.window),
         };
         window.into_iter().flat_map(|it| &mut it.group).for_each(|(_, value)| *value = ERASED.to_owned());
     }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use spoor_catalog::Snapshot;
 use spoor_rules::EVERY_SOURCE;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,7 +17,7 @@ const TAGS_MAX: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Topics {
-    /// The line's, and all that were counted.
+    /// The names of the line's, and of all that were counted.
     pub sources: BTreeSet<String>,
     /// None if there are too many, and then it passes for having any.
     tags: Option<BTreeSet<[u8; 8]>>,
@@ -38,6 +39,12 @@ impl Topics {
             sources: counted.iter().chain(own).cloned().collect(),
             tags: (tags.len() <= TAGS_MAX).then_some(tags),
         }
+    }
+
+    /// So that a destination goes on getting the alerts of the files that were split off its source.
+    pub(super) fn add_other_names(&mut self, snapshot: &Snapshot) {
+        let sources = Vec::from_iter(self.sources.iter().filter_map(|name| snapshot.source_named(name)));
+        self.sources.extend(sources.iter().flat_map(|it| it.source.names()).cloned());
     }
 
     pub fn has_tag(&self, tag: &str) -> bool {

@@ -166,7 +166,7 @@ impl BatchWriter {
 
     pub(crate) fn push_counted(&mut self, verdict: Verdict, line: Line, name: impl Fn(SourceId) -> String) {
         let alerts = !verdict.is_silent();
-        let group = verdict.alert_group.filter(|_| alerts);
+        let (group, is_unconfirmed) = (verdict.alert_group.filter(|_| alerts), verdict.is_unconfirmed);
         let CountedAlert { alert, window, sources, times_guessed, readings, passage } =
             verdict.with_line(line);
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = alert;
@@ -179,13 +179,21 @@ impl BatchWriter {
             has_tallies: false,
         };
         let counted = match (sources.map(|all| Vec::from_iter(all.into_iter().map(&name))), passage) {
-            (sources, passage @ Some(_)) => {
-                let sources = sources.unwrap_or_default();
-                Counted::Found(RecordedWindow { window, sources, times_guessed, readings, passage }.into())
+            (sources, passage) if passage.is_some() || is_unconfirmed => {
+                let (sources, readings) =
+                    (sources.unwrap_or_default(), readings.filter(|_| passage.is_some()));
+                let found = RecordedWindow { window, sources, times_guessed, readings, passage }.into();
+                match is_unconfirmed {
+                    true => Counted::UnconfirmedWindow(
+                        found,
+                        "some of the window's lines may be unreadable".into(),
+                    ),
+                    false => Counted::Found(found),
+                }
             }
-            (sources, None) if times_guessed => Counted::AtGuessedTimes(sources.unwrap_or_default(), window),
-            (Some(sources), None) => Counted::In(sources, window),
-            (None, None) => Counted::InUnknownSources(window),
+            (sources, _) if times_guessed => Counted::AtGuessedTimes(sources.unwrap_or_default(), window),
+            (Some(sources), _) => Counted::In(sources, window),
+            (None, _) => Counted::InUnknownSources(window),
         };
         self.add(
             label,

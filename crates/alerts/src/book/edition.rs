@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use spoor_lists::ListsInRules;
 use spoor_model::Timestamp;
 use spoor_rules::{MAX_TOTAL_BYTES, Refusal, Rule, RuleSet};
 
@@ -37,7 +36,7 @@ pub(super) struct Edition {
     pub earlier_texts: EarlierTexts,
     /// The folder that each synced rule came from, since format 6. It outlasts a change by hand, but not a removal.
     pub origins: BTreeMap<String, String>,
-    /// The rules that name stored lists, since format 6. In any saved earlier, `list(NAME)` is words.
+    /// The rules that must be bound to stored lists, since format 6. In any saved earlier, `list(NAME)` is words.
     with_lists: BTreeSet<String>,
 }
 
@@ -89,7 +88,11 @@ impl Edition {
             let is_same = |old: &Page| (old.version, &old.text) == (page.version, &page.text);
             let known = earlier.loaded.get(id).filter(|_| is_same(&earlier.pages[id]));
             let text = page.text.as_ref()?;
-            let rule = known.cloned().unwrap_or_else(|| Rule::restore(text, page.version));
+            let restore = match BTreeSet::contains(&with_lists, id) {
+                true => Rule::restore,
+                false => Rule::restore_from_before_lists,
+            };
+            let rule = known.cloned().unwrap_or_else(|| restore(text, page.version));
             let rule = rule.and_then(|rule| match rule.searches() {
                 true if BTreeSet::contains(&before_calls, id) => {
                     Err(Refusal { rule: Some(id.clone()), reason: KEY_WAS_IGNORED.to_owned() })
@@ -151,16 +154,7 @@ impl Edition {
         self.loaded.insert(id.clone(), Ok(rule.with_version(version).replacing(old)));
         self.before_calls.remove(id);
         self.with_lists.remove(id);
-        self.with_lists.extend((!rule.lists().is_empty()).then(|| id.clone()));
-    }
-
-    pub fn has_lists(&self, rule: &Rule) -> bool {
-        self.with_lists.contains(&rule.info().id)
-    }
-
-    /// What its rules need of stored lists.
-    pub fn lists(&self) -> ListsInRules {
-        uses_of(self.with_lists.iter().filter_map(|id| self.loaded.get(id)?.as_ref().ok()))
+        self.with_lists.extend((!rule.lists_to_bind().is_empty()).then(|| id.clone()));
     }
 
     /// False if there is no such rule. Compile afterwards.
@@ -335,16 +329,6 @@ impl Edition {
     }
 }
 
-pub(super) fn uses_of<'a>(rules: impl IntoIterator<Item = &'a Rule>) -> ListsInRules {
-    let mut uses = ListsInRules::new();
-    for rule in rules {
-        rule.lists()
-            .iter()
-            .for_each(|(name, it)| uses.entry(name.clone()).or_default().add(&rule.info().id, it));
-    }
-    uses
-}
-
 #[cfg(test)]
 mod tests {
     use spoor_model::{Source, SourceId, SourceSettings};
@@ -416,6 +400,14 @@ mod tests {
             let (next, _) = after_saving(&next, "id: a\nlevel: high\nquery: f=field(g)");
             assert_eq!(flagged(&next), [false, true, false, false]);
         }
+    }
+
+    #[test]
+    fn a_list_is_words_only_in_a_rule_that_was_saved_before_there_were_lists() {
+        let old = of_an_earlier_release(&[("old", "query: user in list(staff)")]);
+        let (next, _) = after_saving(&old, "id: new\nquery: user in list(staff)");
+        assert_eq!(["old", "new"].map(|id| next.set.get(id).unwrap().is_bound()), [true, false]);
+        assert_eq!(fired(&next, "a user in the list of staff"), ["old"]);
     }
 
     #[test]

@@ -236,7 +236,11 @@ impl RuleBook {
     /// The rules as of this snapshot or later. No I/O unless they have changed.
     pub async fn for_snapshot(&self, snapshot: &Snapshot) -> Result<RuleSet> {
         let (_, edition) = self.edition(snapshot).await?;
-        if edition.lists().is_empty() { Ok(edition.set.clone()) } else { self.with_lists().await }
+        if edition.set.rules().iter().all(Rule::is_bound) {
+            Ok(edition.set.clone())
+        } else {
+            self.with_lists().await
+        }
     }
 
     /// Likewise without their lists, for whoever matches no line with them. A damaged list then stands in nobody's way.
@@ -343,13 +347,13 @@ impl RuleBook {
             let point = SavePoint { commit: latest.seq(), batch: latest.alert_position() };
             let counted_through = (self.0.counted_through)(&latest);
             let ending = has_ending.then(|| Ending::of(&latest, lags));
+            let mut others = self.reserve_lists(&latest, [&before.set, &next.set]).await?;
             let (bytes, edition) = compute(move || {
                 let edition =
                     next.succeeding((&before, expected.unwrap_or_default()), point, ending, counted_through);
                 (edition.to_bytes().into(), Arc::new(edition))
             })
             .await?;
-            let mut others = self.0.lists.reserve_for_rules(&latest, &edition.lists()).await?;
             others.extend(crate::schedules::registers_for(
                 &edition.set,
                 &backend.catalog.latest(),
@@ -459,7 +463,7 @@ impl RuleBook {
                 hints.extend(edition.change_of_meaning(id));
                 let is_named = |list: &&List| rule.is_some_and(|it| it.lists().iter().any(|(name, _)| *name == list.name));
                 hints.extend(lists.iter().filter(is_named).filter_map(|list| list.warning(now)));
-                let is_unknown = |name: &&String| !name.starts_with('_') && !sources.iter().any(|(it, _)| it.name == **name || it.settings.split_from.as_ref() == Some(name));
+                let is_unknown = |name: &&String| !name.starts_with('_') && !sources.iter().any(|(it, _)| it.names().any(|it| it == *name));
                 let unknown = rule.iter().flat_map(|it| it.sources()).filter(is_unknown);
                 hints.extend(unknown.map(|name| format!("Its `sources` has `{name}`, and no source is named so.")));
                 let mapped = sources.iter().filter(feeds).find(|(it, _)| !it.settings.field_map.is_empty());

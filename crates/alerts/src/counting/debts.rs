@@ -164,6 +164,7 @@ impl Attempt {
             backend_for_pages: &self.backend,
             read_ahead: &ReadAhead::for_one_of(self.memory.shards()),
             ledger: &self.ledger,
+            book: &self.book,
             search: &self.search,
             search_until: None,
             slow_rules: &mut BTreeSet::new(),

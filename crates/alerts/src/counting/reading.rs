@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
-use spoor_catalog::Ledger;
+use spoor_catalog::{Ledger, SEVENTH};
 use spoor_model::{ObjectKind, Source, SourceId, Timestamp};
 use spoor_rules::{
     Correlator, CountingBacktest, Horizon, LinePlace, Observed, OlderSearch, PageRead, RuleSet, SearchedRow,
@@ -17,6 +17,7 @@ use super::lines::write_silent;
 use super::memory::{MemoryShare, UNJUDGED_BYTES};
 use super::read_ahead::ReadAhead;
 use super::threads::compute;
+use crate::RuleBook;
 use crate::batch::{BatchWriter, Entry, READ_AHEAD, RuleKey, Section, SectionRef};
 use crate::error::{AlertsError, Result};
 use crate::line_search::{LineSearch, Searched};
@@ -38,6 +39,7 @@ pub(super) struct Reading<'a> {
     pub backend_for_pages: &'a Backend,
     pub read_ahead: &'a ReadAhead,
     pub ledger: &'a Ledger,
+    pub book: &'a RuleBook,
     pub search: &'a LineSearch,
     /// A rule whose search is not over by then is noted as slow, and tries again later.
     pub search_until: Option<Instant>,
@@ -178,10 +180,19 @@ impl Reading<'_> {
             ..*self
         };
         let sources = Vec::from_iter(self.ledger.snapshot().sources().map(|it| Source::clone(&it.source)));
-        let plan = self.rules.get(id).and_then(|rule| CountingBacktest::new(&self.rules, rule, &sources));
-        let (mut plan, mut gaps) = (plan.expect("only a counting rule asks"), Vec::new());
-        for number in 0..plan.searches().len() {
-            let search = plan.searches()[number].clone();
+        let (mut plan, mut gaps) = (None, Vec::new());
+        match self.book.bind_for(&self.rules, id).await {
+            Ok(bound) => {
+                plan = bound.get(id).and_then(|rule| CountingBacktest::new(&bound, rule, &sources));
+                older.unreadable.extend(plan.is_none().then_some(time));
+            }
+            Err(error) => {
+                tracing::warn!(rule = id, %error, "a verdict waits for its rule's lists");
+                gaps.push(time);
+            }
+        }
+        let searches = Vec::from_iter(plan.iter().flat_map(|it| it.searches()).cloned());
+        for (number, search) in searches.into_iter().enumerate() {
             let deadline =
                 self.search_until.map_or_else(|| future::pending().boxed(), |it| sleep_until(it).boxed());
             let mut rows = (self.search)(search.clone(), time).take_until(deadline);
@@ -191,12 +202,16 @@ impl Reading<'_> {
                         let SearchedRow { record, time, ref file, raw: ref text, .. } = row;
                         let (line, source) = (LinePlace::default(), search.source);
                         let found = Observed { line, source, file, record, text, time, historical: true };
-                        let tallies = plan.tallies(number, &row);
+                        let tallies = plan.as_mut().map(|it| it.tallies(number, &row)).unwrap_or_default();
                         older.observe(&mut inputs.windows, &inputs.rules, found, tallies);
                     }
                     Searched::Gap(gap, reason) => {
                         tracing::warn!(rule = id, reason, "a verdict waits for older lines to be searched");
                         gaps.push(gap);
+                    }
+                    Searched::LastingGap(gap, reason) => {
+                        tracing::warn!(rule = id, reason, "verdicts do without some older lines");
+                        older.unreadable.push(gap);
                     }
                 }
                 inputs.make_room().await?;
@@ -288,7 +303,9 @@ impl Reading<'_> {
         })
         .await?;
         self.memory.note(self.windows.booked_bytes());
-        for verdict in verdicts {
+        for mut verdict in verdicts {
+            verdict.is_unconfirmed = self.backend.catalog.format() >= SEVENTH
+                && self.windows.may_lack_lines_of(&verdict, &self.rules);
             match self.batch.as_mut().filter(|_| verdict.is_silent()) {
                 Some(batch) => write_silent(self.ledger, verdict, batch),
                 None => self.verdicts.push(verdict),

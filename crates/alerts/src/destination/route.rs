@@ -63,7 +63,8 @@ impl Route {
     }
 
     fn unused_sources(&self, snapshot: &Snapshot) -> Vec<&String> {
-        let is_used = |name: &str| snapshot.sources().any(|it| covers(name, &it.source.name));
+        let is_used =
+            |name: &str| snapshot.sources().flat_map(|it| it.source.names()).any(|it| covers(name, it));
         self.sources.iter().filter(|name| !is_used(name)).collect()
     }
 

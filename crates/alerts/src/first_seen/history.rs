@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use spoor_catalog::Snapshot;
-use spoor_model::{SourceId, TimeRange};
+use spoor_model::{GapKind, SourceId, TimeRange};
 use spoor_query::Expr;
 use spoor_rules::{Candidate, FirstSeen, SearchedRow};
 
@@ -45,19 +45,6 @@ pub struct HistoryGap {
     pub source: String,
     pub time: TimeRange,
     pub reason: String,
-}
-
-/// The later ones are more worth waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum GapKind {
-    /// Another search would have it too.
-    Lasting,
-    /// It may not.
-    Passing,
-    /// The lines are being indexed.
-    Filling,
-    /// Lines may also be given twice, so that not even those that are found prove anything.
-    Moving,
 }
 
 #[derive(Clone, Debug, PartialEq)]

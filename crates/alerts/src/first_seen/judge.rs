@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use spoor_catalog::{Ledger, RegisterUpdate, Snapshot};
-use spoor_model::{Alert, AlertId, ObjectKind, Seq, SourceId, Timestamp};
+use spoor_model::{Alert, AlertId, GapKind, ObjectKind, Seq, SourceId, Timestamp};
 use spoor_rules::{Burst, EVERY_SOURCE, Rule, RuleSet, first_sighting_id};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
-use super::history::{GapKind, HistorySearcher, RuleHistory, Seen};
+use super::history::{HistorySearcher, RuleHistory, Seen};
 use super::intake::{Intake, end_of, sections};
 use super::known::{Known, KnownTo};
 use crate::RuleBook;

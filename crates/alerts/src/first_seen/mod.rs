@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-pub use self::history::{Found, GapKind, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};
+pub use self::history::{Found, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};
 use self::judge::{Judge, Shared};
 use crate::RuleBook;
 use crate::sighted::PREFIX;

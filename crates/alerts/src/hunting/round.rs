@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use spoor_catalog::{Command, CommitError, Refusal, Snapshot};
-use spoor_lists::{Entry, Hunt, HuntError, List, Progress, Sightings, SummedUp, next_version, version_in};
+use spoor_catalog::{Command, CommitError, FileEntry, Ledger, Refusal, Snapshot};
+use spoor_lists::{
+    Entry, Hunt, HuntError, List, OldLine, Progress, Sightings, SummedUp, next_version, version_in,
+};
 use spoor_model::{ObjectKind, TimeRange, Timestamp};
 use spoor_rules::RuleSet;
 
@@ -234,28 +236,25 @@ impl<'a> Round<'a> {
             let is_repeat = (earlier.count, earlier.first_seen) == (count, time.from);
             if count > 0 && !is_repeat {
                 let last_seen = Timestamp(time.to.0 - 1);
-                let found = old_lines
-                    .a_line(self.hunt(&[entry], TimeRange::at(last_seen), snapshot))
-                    .await
-                    .map_err(failure)?;
-                let holder = match found.items.first() {
-                    Some(line) => Some((line, holder_of(&ledger, line).await?)),
-                    None => None,
-                };
-                let Some((line, Holder::File(file))) = holder else {
-                    self.left.add_unread(
-                        found.unread.or(Some((time, "a line that was counted was not found".into()))),
-                    );
+                let (line, unread) = self.a_line_of(entry, time, &ledger).await?;
+                if line.is_none() && (unread.is_none() || self.task.tries < TRIES_FOR_AN_EXACT_COUNT) {
+                    self.left
+                        .add_unread(unread.or(Some((time, "a line that was counted was not found".into()))));
                     continue;
-                };
+                }
                 let names =
                     sources.iter().filter_map(|id| Some(snapshot.source(*id)?.source.name.clone())).collect();
                 let flood =
                     Flood { count, alerted, first_seen: time.from, last_seen, partial: partial || is_unsure };
+                let time_guessed = line.as_ref().is_some_and(|(line, _)| line.time_guessed);
                 let listing =
-                    Listing { flood: Some((flood, names)), ..Listing::new(entry, id, line.time_guessed) };
-                push(&mut writer, snapshot, (self.list, &rule), listing, (&file, line));
-                files.insert(file.file.id, file.as_hunted(object));
+                    Listing { flood: Some((flood, names)), ..Listing::new(entry, id, time_guessed) };
+                if let Some((line, file)) = line {
+                    push(&mut writer, snapshot, (self.list, &rule), listing, (&file, &line));
+                    files.insert(file.file.id, file.as_hunted(object));
+                } else if let Some(state) = sources.iter().find_map(|id| snapshot.source(*id)) {
+                    writer.push_flood_without_line(listing, (self.list, &rule), &state.source, last_seen);
+                }
             }
             self.progress.floods.insert(id, summed);
         }
@@ -272,6 +271,28 @@ impl<'a> Round<'a> {
             );
         }
         self.commit(Command::Together(commands)).await
+    }
+
+    /// The newest that can be read, with its file. Also gives what could not be.
+    async fn a_line_of(
+        &self,
+        entry: &Entry,
+        time: TimeRange,
+        ledger: &Ledger,
+    ) -> Result<(Option<(OldLine, Box<FileEntry>)>, Option<(TimeRange, String)>)> {
+        let mut unread = None;
+        // The index has counted lines whose files may be gone.
+        for time in [TimeRange::at(Timestamp(time.to.0 - 1)), time] {
+            let hunt = self.hunt(&[entry], time, ledger.snapshot());
+            let found = self.hunter.old_lines.a_line(hunt).await.map_err(failure)?;
+            if let Some(line) = found.items.into_iter().next()
+                && let Holder::File(file) = holder_of(ledger, &line).await?
+            {
+                return Ok((Some((line, file)), None));
+            }
+            unread = found.unread;
+        }
+        Ok((None, unread))
     }
 
     /// With the progress. Whatever refuses it, the round starts again.

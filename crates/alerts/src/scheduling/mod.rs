@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_catalog::{RegisterUpdate, Snapshot};
+use spoor_catalog::{RegisterUpdate, SEVENTH, Snapshot};
 use spoor_model::{ObjectKind, Timestamp};
 use spoor_rules::Rule;
 use tokio::task::JoinSet;
@@ -74,6 +74,7 @@ struct Scheduler<'a> {
     searches: JoinSet<Option<Searched>>,
     unrecorded_bytes: usize,
     store_at: Instant,
+    has_reserved_lists: bool,
 }
 
 struct Turn {
@@ -90,12 +91,27 @@ struct Searched {
 
 impl<'a> Scheduler<'a> {
     fn new(backend: &'a Backend, book: &'a RuleBook, searcher: Arc<dyn PeriodSearcher>) -> Self {
-        let (tracks, busy, queue, searches, unrecorded_bytes) = Default::default();
+        let (tracks, busy, queue, searches, unrecorded_bytes, has_reserved_lists) = Default::default();
         let store_at = Instant::now() + STORE_INTERVAL;
-        Self { backend, book, searcher, tracks, busy, queue, searches, unrecorded_bytes, store_at }
+        Self {
+            backend,
+            book,
+            searcher,
+            tracks,
+            busy,
+            queue,
+            searches,
+            unrecorded_bytes,
+            store_at,
+            has_reserved_lists,
+        }
     }
 
     async fn round(&mut self) -> Result<()> {
+        if !self.has_reserved_lists && self.backend.catalog.format() >= SEVENTH {
+            self.book.reserve_lists_of_scheduled_rules().await?;
+            self.has_reserved_lists = true;
+        }
         let (snapshot, until) = (self.backend.catalog.latest(), Instant::now() + ROUND);
         self.follow(&snapshot).await?;
         self.queue_those_due(&snapshot);

@@ -36,8 +36,7 @@ pub struct SearchedSources {
 impl SearchedSources {
     pub fn of(rule: &Rule, snapshot: &Snapshot) -> Self {
         let read = Vec::from_iter(snapshot.sources().map(|it| &it.source).filter(|it| rule.reads_source(it)));
-        let known =
-            BTreeSet::from_iter(read.iter().flat_map(|it| it.settings.split_from.iter().chain([&it.name])));
+        let known = BTreeSet::from_iter(read.iter().flat_map(|it| it.names()));
         let unknown = rule.sources().iter().find(|name| !known.contains(name));
         let missing = unknown.map(|name| format!("there is no source named `{name}`"));
         Self {

@@ -6,9 +6,8 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
-use spoor_alerts::{
-    AlertFilter, DestinationKind, Found, GapKind, HistoryGap, HistorySearch, HistorySearcher,
-};
+use spoor_alerts::{AlertFilter, DestinationKind, Found, HistoryGap, HistorySearch, HistorySearcher};
+use spoor_model::GapKind;
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
 
 use crate::fixture::{Cluster, Node, seconds};

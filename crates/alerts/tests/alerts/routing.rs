@@ -270,3 +270,18 @@ async fn format_5_is_given_no_route_and_no_group_and_says_why() {
     assert_eq!(node.alerts.replay("team", None).await.unwrap(), 2, "format 5 stored no topics");
     assert_eq!(node.drained("team").await.delivered, 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_destination_gets_the_alerts_of_a_source_that_was_split_off_its_own() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.alerts.add_destination(hook("team", json!({ "sources": ["logs"] }))).await.unwrap();
+    let settings = spoor_model::SourceSettings { split_from: Some("logs".into()), ..Default::default() };
+    let (name, url, added_at) = ("kind".into(), "s3://logs/kind".into(), Default::default());
+    node.catalog.commit(spoor_catalog::Command::AddSource { name, url, added_at, settings }).await.unwrap();
+    node.add_rules([word_rule("alpha")]).await;
+    node.land_in("kind", "a.log", &lines("alpha", 1), false).await;
+    node.land_in("other", "a.log", &lines("alpha", 2), false).await;
+    node.drained("team").await;
+    assert_eq!(cluster.receiver.ids("team").len(), 1);
+}

@@ -283,3 +283,16 @@ async fn a_scheduled_rule_needs_the_sixth_format() {
         matches!(&saved[0].outcome, SaveOutcome::Refused { reason, .. } if reason.contains("needs format 6"))
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_stays_while_a_scheduled_rule_names_it() {
+    let node = start(&Cluster::new(6), "a", &Index::new(|_, _, _| Ok(Vec::new()))).await;
+    let (lists, feed) =
+        (node.alerts.rules().lists(), spoor_lists::Update { name: "feed".into(), ..Default::default() });
+    lists.update(&feed, std::io::Cursor::new("10.0.0.1")).await.unwrap();
+    node.add_rules(["id: r\nschedule: 1h\nwindow: 1h\nquery: a in (search list(feed) | fields b)".into()])
+        .await;
+    assert!(lists.remove("feed").await.unwrap_err().to_string().contains("the rule r names"));
+    node.alerts.rules().remove(["r".to_owned()]).await.unwrap();
+    lists.remove("feed").await.unwrap();
+}

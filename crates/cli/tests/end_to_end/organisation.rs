@@ -85,6 +85,14 @@ async fn each_kind_gets_a_source_which_takes_in_new_accounts_and_no_other_kind()
     user.ok(&["source", "remove", "aws-elb"]).await;
     assert!(user.run(&ADD).await.err.contains("Added aws-elb."));
     assert_eq!(estate.settled_counts().await, "aws-cloudtrail,3 aws-elb,2 aws-vpc,2 aws-waf,1");
+    for (condition, lines) in [
+        ("@source=aws-other", 2),
+        ("(@source=aws-other OR @file=none)", 2),
+        ("@source=aws-elb", 2),
+        ("@source!=aws-other", 6),
+    ] {
+        assert_eq!(user.search(&[&format!("203.0.113.9 {condition}")]).await.len(), lines, "{condition}");
+    }
     assert!(user.run(&ADD).await.err.contains("already"));
     assert_eq!(user.alerts("all", 8).await.len(), 8);
 }

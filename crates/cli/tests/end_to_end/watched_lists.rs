@@ -66,6 +66,21 @@ async fn a_flood_of_old_lines_is_one_alert_with_their_count_and_live_ones_are_no
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flood_whose_newest_file_is_deleted_alerts_on_another_line() {
+    let user = User::new().await;
+    for (key, year) in [("old.json.gz", "2025"), ("new.json.gz", "2026")] {
+        let mut file = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        let lines = events(&[("ann", "10.0.0.1")]).replace("2026", year).repeat(1_500);
+        std::io::Write::write_all(&mut file, lines.as_bytes()).unwrap();
+        user.land(key, file.finish().unwrap()).await;
+    }
+    std::fs::remove_file(user.path("logs/new.json.gz")).unwrap();
+    user.add_list("feed.txt", "10.0.0.1\n", &FOR_YEARS[..3]).await;
+    let alert = user.alerts("list/feed", 1).await.remove(0);
+    assert_eq!([&alert["file"], &alert["flood"]["count"]], [&json!("old.json.gz"), &json!(3_000)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_entry_that_would_read_too_much_is_named_and_holds_up_no_other() {
     let user = User::new().await;
     user.land("a.json", events(&[("ann", "evil.example.com")]).repeat(900)).await;

@@ -286,7 +286,7 @@ async fn nodes_detect_while_a_restore_is_unfinished_and_name_what_they_cannot_se
     assert!(!site.run(step("wait until all is searchable")).await.contains("is still being restored"));
     site.delivered(2).await;
     assert_eq!(site.run("search bob --from 2026-03-01T00:00:11Z").await.lines().count(), 2);
-    site.refusal("search bob", "has yet to be rebuilt").await;
+    site.refusal("search bob", "cannot be rebuilt").await;
     site.run(step("accept the loss of deleted files")).await;
     let is_complete = || async { Ok(site.try_as(BOOTSTRAP, "search bob").await.ok()) };
     assert_eq!(wait_for("the end of the gap", PATIENCE, is_complete).await.unwrap().lines().count(), 2);

@@ -89,9 +89,7 @@ pub(super) async fn plan_rules(
     let snapshot = node.catalog.confirmed(&caller).await?;
     let saved = node.alerts.rules().as_written(&snapshot).await?;
     let mapped = snapshot.sources().filter(|state| !state.source.settings.field_map.is_empty());
-    let mapped = Vec::from_iter(
-        mapped.flat_map(|state| state.source.settings.split_from.iter().chain([&state.source.name])).cloned(),
-    );
+    let mapped = Vec::from_iter(mapped.flat_map(|state| state.source.names()).cloned());
     let plan = move || draft.load(&saved).map(|drafts| RulePlan::of(&saved, &drafts, &draft.remove, &mapped));
     let plan = node.searcher.work_on_rules(&caller.name, plan).await?;
     plan.map(Json).map_err(|error| ApiError::invalid(format!("{error:#}")))

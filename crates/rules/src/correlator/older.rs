@@ -23,6 +23,9 @@ use crate::Tally;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Older {
     searched: Vec<TimeRange>,
+    /// Searched too, but with a lasting gap. Whoever takes over searches these again, and so finds that out.
+    #[serde(skip)]
+    unreadable: Vec<TimeRange>,
     #[serde(skip)]
     pub course: Course,
     /// Covers the matches that have come at those times since.
@@ -107,7 +110,8 @@ impl Older {
 
     /// For a rule that has missed lines since its searches, as a disabled one does.
     pub fn start_over(&mut self) {
-        (self.searched, self.course.has_looked_ahead, self.course.files) = Default::default();
+        (self.searched, self.unreadable, self.course.has_looked_ahead, self.course.files) =
+            Default::default();
     }
 
     /// Until the older files are all indexed, a search serves one round.
@@ -123,7 +127,8 @@ impl Older {
     }
 
     pub fn follow(&mut self, times: &[TimeRange]) {
-        self.unknown = times.iter().flat_map(|time| without(*time, &self.searched)).collect();
+        let done = joined(self.searched.iter().chain(&self.unreadable).copied());
+        self.unknown = times.iter().flat_map(|time| without(*time, &done)).collect();
     }
 
     pub fn ask(&mut self, time: TimeRange) -> Knowledge {
@@ -164,14 +169,22 @@ impl Older {
     pub fn forget(&mut self, times: &[TimeRange]) {
         if !times.is_empty() {
             self.searched = self.searched.iter().flat_map(|it| without(*it, times)).collect();
+            self.unreadable = self.unreadable.iter().flat_map(|it| without(*it, times)).collect();
             self.unknown = joined(self.unknown.iter().chain(times).copied());
         }
     }
 
-    pub fn note_searched(&mut self, times: Vec<TimeRange>) {
+    pub fn has_unreadable_lines(&self, time: TimeRange) -> bool {
+        overlaps(&self.unreadable, time)
+    }
+
+    pub fn note_searched(&mut self, times: Vec<TimeRange>, lasting_gaps: &[TimeRange]) {
         self.course.searches += 1;
         self.course.failed = self.course.failed.iter().flat_map(|it| without(*it, &times)).collect();
-        self.searched = joined(times.into_iter().chain(self.searched.drain(..)));
+        let unreadable = times.iter().flat_map(|time| lasting_gaps.iter().map(|gap| gap.intersect(*time)));
+        self.unreadable = joined(unreadable.chain(self.unreadable.drain(..)));
+        let whole = times.iter().flat_map(|time| without(*time, lasting_gaps));
+        self.searched = joined(whole.chain(self.searched.drain(..)));
         let unknown = std::mem::take(&mut self.unknown);
         self.follow(&unknown);
     }

@@ -13,6 +13,7 @@ use super::event::{Event, LinePlace, Origin, Progress};
 use super::observing::Observed;
 use super::ranges::{joined, widened, without};
 use super::state::RuleState;
+use super::verdict::Verdict;
 use crate::{RuleSet, Tally};
 
 /// How long after a failure a search is made again.
@@ -26,6 +27,8 @@ pub struct OlderSearch {
     pub rule: String,
     /// It kept other rules waiting, and has not failed.
     pub was_cut_short: bool,
+    /// Its lasting gaps. No verdict waits for those.
+    pub unreadable: Vec<TimeRange>,
     /// Of the matches and findings that are wanted.
     wanted: TimeRange,
     /// How far from a finding the lines may lie that bear on it. Zero if none is wanted.
@@ -63,7 +66,7 @@ impl Correlator {
         let mut searches = Vec::new();
         for (id, state) in &mut self.rules {
             for wanted in state.older.take_outdated() {
-                let (reach, is_ahead, put_off, was_cut_short) = Default::default();
+                let (reach, is_ahead, put_off, was_cut_short, unreadable) = Default::default();
                 searches.push(OlderSearch {
                     rule: id.clone(),
                     wanted,
@@ -71,6 +74,7 @@ impl Correlator {
                     is_ahead,
                     put_off,
                     was_cut_short,
+                    unreadable,
                 });
             }
         }
@@ -96,7 +100,7 @@ impl Correlator {
             }
             let ahead = older.look_ahead(date.plus(reach)).map(|time| (time, true));
             for (wanted, is_ahead) in times.into_iter().map(|time| (time, false)).chain(ahead) {
-                let (put_off, was_cut_short) = Default::default();
+                let (put_off, was_cut_short, unreadable) = Default::default();
                 searches.push(OlderSearch {
                     rule: id.clone(),
                     wanted,
@@ -104,6 +108,7 @@ impl Correlator {
                     is_ahead,
                     put_off,
                     was_cut_short,
+                    unreadable,
                 });
             }
         }
@@ -148,6 +153,14 @@ impl Correlator {
         }
     }
 
+    /// Whether its window may have older lines that could not be read.
+    pub fn may_lack_lines_of(&self, verdict: &Verdict, rules: &RuleSet) -> bool {
+        let rule = self.rules.get(verdict.rule_id()).zip(rules.counting(verdict.rule_id()));
+        rule.is_some_and(|(state, (_, rule))| {
+            state.older.has_unreadable_lines(widened(verdict.window.time, rule.span))
+        })
+    }
+
     /// Ends a search, of which `gaps` could not be read.
     pub fn note_searched(
         &mut self,
@@ -163,7 +176,8 @@ impl Correlator {
         let unread = joined(gaps.iter().map(|it| it.intersect(search.wanted)));
         // Part of some equal lines may have taken the place of them all.
         older.forget(&unread);
-        older.note_searched(without(search.wanted, &joined([gaps, search.put_off].concat())));
+        let lasting_gaps = joined(search.unreadable.into_iter().map(|it| widened(it, search.reach)));
+        older.note_searched(without(search.wanted, &joined([gaps, search.put_off].concat())), &lasting_gaps);
         let is_sum = rules.counting(&search.rule).is_some_and(|(_, rule)| rule.is_threshold());
         for time in unread.into_iter().filter(|_| !search.is_ahead) {
             let pause = match is_sum {

@@ -82,6 +82,8 @@ pub struct Verdict {
     pub window: Window,
     /// Of like alerts, if its rule has `dedup`.
     pub alert_group: Option<AlertGroup>,
+    /// Lines that cannot be read could undo it.
+    pub is_unconfirmed: bool,
     pub(super) sources: Option<BTreeSet<SourceId>>,
     pub(super) times_guessed: bool,
     pub(super) readings: Option<SomeReadings>,
@@ -106,6 +108,7 @@ impl Verdict {
             rule: rule.info().clone(),
             historical: shown.kind == Kind::Historical,
             alert_group: rule.group_of_window(&group),
+            is_unconfirmed: false,
             window: Window { group, value, time: through(first, last) },
             sources,
             times_guessed,

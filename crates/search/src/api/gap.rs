@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{TimeRange, Timestamp};
+use spoor_model::{GapKind, TimeRange, Timestamp};
 
 /// Each is described in `docs/search.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,6 +44,23 @@ pub enum GapCode {
     /// Also any code of a later release.
     #[serde(other)]
     Other,
+}
+
+impl GapCode {
+    /// For every duty that would wait for a gap to close. None if the lines that it leaves out are owed to nobody.
+    pub fn kind(self) -> Option<GapKind> {
+        use GapCode::*;
+        Some(match self {
+            Limit | Expired => return None,
+            Skipped | ScanLimit | FilesFailed | FileDeleted | FileUnreadable | Undecoded | OlderReading => {
+                GapKind::Lasting
+            }
+            FileChanged | IndexMissing | IndexDamaged | Unavailable | Stalled | Crashed | FirstPage
+            | TooMany | Other => GapKind::Passing,
+            Backfill | Restoring | IndexLost => GapKind::Filling,
+            Splitting => GapKind::Moving,
+        })
+    }
 }
 
 /// Why there is a gap.

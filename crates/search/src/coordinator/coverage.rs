@@ -36,6 +36,11 @@ const LOST: GapReason = GapReason::fixed(
     "part of the index is gone, and has yet to be rebuilt from the log files",
 );
 
+const UNREBUILT: GapReason = GapReason::fixed(
+    GapCode::FileUnreadable,
+    "part of the index is gone, and cannot be rebuilt since its log files are deleted or unreadable",
+);
+
 #[derive(Default)]
 pub struct Coverage {
     gaps: BTreeMap<(SourceId, GapReason), Vec<TimeRange>>,
@@ -109,8 +114,9 @@ impl Coverage {
         let (mut joined, single): (Vec<_>, Vec<_>) =
             selection.lost.iter().partition(|it| are_many && is_untouched(it.id));
         for meta in single {
+            let is_over = snapshot.segment(meta.id).is_some_and(|it| snapshot.unrebuilt(it).all_were_tried());
             for_each_gap(selection, meta.id, &meta.sources, meta.time, |id, time| {
-                self.add_gap(id, time, LOST)
+                self.add_gap(id, time, if is_over { UNREBUILT } else { LOST })
             });
         }
         joined.sort_by_key(|meta| meta.time.from);

@@ -21,7 +21,7 @@ use crate::job::{
 use crate::job_sources::{AskedRange, JobSources, SourceList};
 use crate::large_tables;
 use crate::local_node::LocalNode;
-use crate::origins::Origins;
+use crate::origins::{Origins, by_every_name};
 use crate::piece::{LOOKUP_WEIGHT, probe_weight};
 use crate::position::Cursor;
 use crate::protocol::Lane;
@@ -409,7 +409,8 @@ impl Question {
     }
 
     pub fn select(&self, snapshot: Arc<Snapshot>) -> Result<Selection, SearchError> {
-        let [named, files] = Origins::by_source_and_by_file(&self.origins);
+        let origins = Vec::from_iter(self.origins.iter().map(|it| by_every_name(it, &snapshot)));
+        let [named, files] = Origins::by_source_and_by_file(&origins);
         let select = || self.select_sources(&snapshot, &named);
         let selected = match named.are_all() && self.filter_of_source.is_none() {
             true => self.known_sources.get_or_select((&self.scope, self.asked()), &snapshot, select)?,

@@ -347,6 +347,7 @@ impl<'a> Counter<'a> {
             backend,
             backend_for_pages: &self.backend_for_windows(),
             ledger,
+            book: self.book,
             search: &config.search,
             search_until: (self.can_detach() && !is_last).then(|| Instant::now() + SHARED_SEARCH_TIME),
             rules: self.assignment.rules.clone(),

@@ -560,6 +560,42 @@ async fn a_sliding_sum_does_without_just_the_older_lines_that_stay_unreadable() 
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_search_for_older_lines_has_the_lists_of_its_rule() {
+    let mut rig = Rig::new(OTHER_RULE).await;
+    let staff = spoor_lists::Update { name: "staff".into(), is_table: Some(true), ..Default::default() };
+    rig.node.alerts.rules().lists().update(&staff, std::io::Cursor::new("user\nann\nbob\n")).await.unwrap();
+    rig.land(&a("ann", [2, 3, 4])).await;
+    assert!(rig.save(&native("where user in list(staff) | count by user | where count < 3")).await);
+    rig.land(&(a("ann", [1]) + &a("bob", [1]))).await;
+    assert_eq!(rig.outcome().await, ["bob 1"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lasting_gap_among_the_older_lines_leaves_a_verdict_unconfirmed() {
+    let lose_for_good = |config: &mut Config| {
+        lose_first_minute(config);
+        let search = config.search.clone();
+        let for_good = |found| match found {
+            Searched::Gap(time, reason) => Searched::LastingGap(time, reason),
+            row => row,
+        };
+        config.search = Arc::new(move |what, time| search(what, time).map(for_good).boxed());
+    };
+    for fault in ["none", "restart"] {
+        let mut rig = Rig::with(1, OTHER_RULE, lose_for_good).await;
+        rig.land(&(a("lost", [30]) + &a("enough", [1_801, 1_802]))).await;
+        assert!(rig.save(&count("< 3")).await);
+        rig.land(&a("far", [1_800])).await;
+        assert_eq!(rig.outcome().await, ["far 1"]);
+        rig.suffer(fault).await;
+        rig.land(&(a("near", [31]) + &a("enough", [1_800]))).await;
+        assert_eq!(rig.outcome().await, ["far 1", "near 1"]);
+        let are_unconfirmed = Vec::from_iter(rig.alerts().await.iter().map(|it| it.unconfirmed.is_some()));
+        assert_eq!(are_unconfirmed, [false, true], "{fault}");
+    }
+}
+
 /// The catalog knows the times of older lines only to the hour.
 #[tokio::test(start_paused = true)]
 async fn a_window_that_shares_only_its_hour_with_older_lines_gets_its_true_verdict() {

@@ -11,7 +11,7 @@ use crate::commands::sweep::read_file;
 
 /// Each list is `NAME=FILE`, or `NAME:COLUMN=FILE`. With `only_samples`, those that no sample can reach may be left out.
 pub fn with_lists(rules: Vec<Rule>, files: &[String], only_samples: bool) -> Result<Vec<Rule>> {
-    if rules.iter().all(|rule| rule.lists().is_empty()) {
+    if rules.iter().all(|rule| rule.is_bound()) {
         return Ok(rules);
     }
     let mut lists = Lists::new();
@@ -26,15 +26,13 @@ pub fn with_lists(rules: Vec<Rule>, files: &[String], only_samples: bool) -> Res
     }
     let set = RuleSet::compile(rules.clone());
     let tested = rules.iter().filter(|rule| !only_samples || rule.has_samples());
-    for (name, _) in tested.flat_map(|rule| set.bases_of(rule)).flat_map(Rule::lists) {
+    for (name, _) in tested.flat_map(|rule| set.bases_of(rule)).flat_map(Rule::lists_to_bind) {
         ensure!(
             lists.contains_key(name),
             "a rule names the list {name}; give its entries with --list {name}=FILE"
         );
     }
-    let has_all = |rule: &Rule| rule.lists().iter().all(|(name, _)| lists.contains_key(name));
-    let rules =
-        Vec::from_iter(rules.into_iter().map(|it| if has_all(&it) { it.with_lists(&lists) } else { it }));
+    let rules = Vec::from_iter(rules.iter().map(|it| it.with_lists(&lists)));
     rules.iter().try_for_each(Rule::check_lists)?;
     Ok(rules)
 }
