@@ -1,6 +1,6 @@
 //! How far each rule with `first_seen` has judged its matches. The rule book starts and ends that, and `first_seen` moves it on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Ledger, RegisterUpdate, Snapshot};
@@ -30,10 +30,10 @@ pub(crate) struct SightingProgress {
 /// What a commit of these rules must include.
 pub(crate) fn registers_for(rules: &RuleSet, snapshot: &Snapshot) -> Vec<RegisterUpdate> {
     let running = rules.rules().iter().filter(|rule| rule.is_enabled() && rule.first_seen().is_some());
-    let names = BTreeSet::from_iter(running.map(|rule| format!("{PREFIX}{}", rule.info().id)));
     let next = Place { batch: snapshot.alert_position() + 1, section: 0 };
     let progress = encode(&SightingProgress { next, ..SightingProgress::default() });
-    crate::schedules::exactly(PREFIX, names, snapshot, &progress)
+    let wanted = running.map(|rule| (format!("{PREFIX}{}", rule.info().id), progress.clone()));
+    crate::schedules::exactly(PREFIX, wanted.collect(), snapshot)
 }
 
 /// A backfill's matches are never judged, so its lines are the history of later ones.

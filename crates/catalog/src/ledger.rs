@@ -20,8 +20,8 @@ use crate::state::census::CensusPart;
 use crate::state::rows::{self, Key, Table};
 use crate::state::succession::displaced_key;
 use crate::{
-    AlertPosition, CatalogError, FileEntry, Lead, RecordedBatch, RewrittenBatch, Snapshot, SourceTotals,
-    codec,
+    AlertPosition, Arrival, CatalogError, FileEntry, Lead, RecordedBatch, RewrittenBatch, Snapshot,
+    SourceTotals, codec,
 };
 
 const LOOKUPS_IN_FLIGHT: usize = 256;
@@ -261,6 +261,16 @@ impl Ledger {
         let first = self.view.state.recent_rows.get(&keys.start).and_then(|(_, value)| value.as_ref());
         let first = first.and_then(|value| codec::decode::<RecordedBatch>(value).ok());
         if first.is_some_and(|first| first.seq > self.view.state.flushed) {
+            let recent = recent_rows(&self.view, keys).into_iter().filter_map(|(_, value)| value);
+            return stream::iter(recent).map(|value| codec::decode(&value)).boxed();
+        }
+        self.values(keys, |_, value| codec::decode(value))
+    }
+
+    /// Those of each later commit up to the snapshot's. They are complete after [`Snapshot::arrivals_read`].
+    pub fn arrivals(&self, after: Seq) -> BoxStream<'static, Result<Vec<Arrival>, CatalogError>> {
+        let keys = Arrival::keys(after.min(self.snapshot().seq()), self.snapshot().seq());
+        if after >= self.view.state.flushed {
             let recent = recent_rows(&self.view, keys).into_iter().filter_map(|(_, value)| value);
             return stream::iter(recent).map(|value| codec::decode(&value)).boxed();
         }

@@ -29,6 +29,7 @@ pub use format::{FIFTH, Release, SEVENTH, SIXTH, latest_format};
 pub use image::{BACKUP_MANIFEST, Image, Revival};
 pub use ledger::Ledger;
 pub use state::alerted::Alerted;
+pub use state::arrivals::{Arrival, LineTimes, SCHEDULED_RULES};
 pub use state::backfill::Backfill;
 pub use state::census::CensusPart;
 pub use state::retention_clock::RetentionClock;

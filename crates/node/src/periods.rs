@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use spoor_alerts::{FoundLine, PeriodAnswer, PeriodSearch, PeriodSearcher};
 use spoor_indexer::Indexer;
-use spoor_model::SourceId;
+use spoor_model::{GapKind, SourceId};
 use spoor_search::{Event, GapCode, Line, SearchError, SearchRequest, Searcher, Summary};
 
 const PRINCIPAL: &str = "(scheduled rules)";
@@ -36,10 +36,7 @@ impl PeriodSearcher for Periods {
             ..SearchRequest::default()
         };
         let judged = search(&self.searcher, request, |_| {}).map(|outcome| match outcome {
-            Ok((answer, summary)) => match summary.uncovered.first() {
-                None => Ok(answer),
-                Some(gap) => Err(format!("{}: {}", gap.source, gap.reason)),
-            },
+            Ok((answer, _)) => Ok(answer),
             Err(SearchError::OverLimit(_)) => Err("its search would pass the scan limit".to_owned()),
             Err(error) => Err(error.to_string()),
         });
@@ -47,7 +44,7 @@ impl PeriodSearcher for Periods {
     }
 }
 
-/// Shows each event that the answer takes. Of the summary's gaps, any leaves the period unjudged.
+/// Shows each event that the answer takes. Both it and the summary have the gaps.
 pub(crate) async fn search(
     searcher: &Searcher,
     request: SearchRequest,
@@ -66,6 +63,11 @@ pub(crate) async fn search(
             Event::Summary(mut summary) => {
                 // That is the query's own limit, or the answer knows that it has more.
                 summary.uncovered.retain(|gap| gap.code != GapCode::Limit);
+                for gap in &summary.uncovered {
+                    // A period that retention has taken whole is not judged either.
+                    let kind = gap.code.kind().unwrap_or(GapKind::Lasting);
+                    answer.note_gap(kind, format!("{}: {}", gap.source, gap.reason));
+                }
                 return Ok((answer, summary));
             }
             Event::Error { error } => return Err(SearchError::Unavailable(error)),

@@ -24,6 +24,7 @@ mod set;
 mod shared_engines;
 mod sigma;
 mod size;
+mod trends;
 mod trial;
 mod yaml;
 

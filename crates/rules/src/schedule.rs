@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use spoor_model::{TimeRange, Timestamp};
-use spoor_query::{LineStep, ListUse, ScheduledQuery};
+use spoor_query::{LineStep, ListUse, Row, ScheduledQuery};
 
 use crate::counting::span;
+use crate::trends::Trends;
 use crate::yaml::Node;
 
 /// Stands for the sources of a scheduled rule that names none. Only a right to every source covers it.
@@ -25,6 +26,7 @@ pub struct Schedule {
     pub(crate) columns: Vec<String>,
     /// The fields that it adds to lines.
     pub(crate) computed: Vec<String>,
+    trends: Trends,
 }
 
 impl Schedule {
@@ -52,7 +54,19 @@ impl Schedule {
             .map_err(|error| format!("`query`: {error}"))?;
         let computed =
             LineStep::fields(parsed.filter.steps()).iter().map(|it| it.name().to_owned()).collect();
-        Ok(Self { every, window, delay, query, columns: parsed.pipeline.columns(), computed })
+        let trends = Trends::of_rule(&query.at(Timestamp::default()));
+        Ok(Self { every, window, delay, query, columns: parsed.pipeline.columns(), computed, trends })
+    }
+
+    /// Whether a row of a partial answer may be missing from the whole one, as that of `count < 3` may.
+    pub fn can_be_undone(&self) -> bool {
+        !self.trends.keeps_rows
+    }
+
+    /// The cells by which the row is known again once it has gained lines.
+    pub fn group_of(&self, row: &Row) -> Row {
+        let staying = row.iter().filter(|(column, _)| self.trends.stays(column));
+        staying.map(|(column, value)| (column.clone(), value.clone())).collect()
     }
 
     /// The first end of a period that is later than this time.

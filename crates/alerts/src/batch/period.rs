@@ -1,13 +1,12 @@
 //! Turns the answer of a scheduled rule's period into alerts.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 use spoor_model::names::covers;
-use spoor_model::{SourceId, TimeRange, Timestamp};
-use spoor_rules::{EVERY_SOURCE, Rule, nth_id, row_id};
+use spoor_model::{AlertId, GapKind, SourceId, TimeRange, Timestamp};
+use spoor_rules::{EVERY_SOURCE, Rule};
 
 use super::{BatchWriter, Counted, Entry, Label, RuleKey, SEVERAL_SOURCES};
 
@@ -16,18 +15,20 @@ pub(crate) fn overlaps<'a>(wanted: impl IntoIterator<Item = &'a String>, source:
     wanted.into_iter().any(|it| covers(it, source) || source == EVERY_SOURCE && !it.starts_with('_'))
 }
 
-/// The rows or lines of a complete answer, as far as they may alert.
+/// The rows or lines of an answer, as far as they may alert.
 #[derive(Debug, Default)]
 pub struct PeriodAnswer {
-    found: Vec<Found>,
-    bytes: usize,
-    has_more: bool,
+    pub(crate) found: Vec<Found>,
+    pub(crate) bytes: usize,
+    pub(crate) has_more: bool,
+    /// Of its gaps, the one most worth waiting for, with its reason.
+    pub(crate) gap: Option<(GapKind, String)>,
 }
 
 #[derive(Debug)]
-struct Found {
-    fields: Map<String, Value>,
-    line: Option<FoundLine>,
+pub(crate) struct Found {
+    pub fields: Map<String, Value>,
+    pub line: Option<FoundLine>,
 }
 
 #[derive(Debug)]
@@ -55,22 +56,37 @@ impl PeriodAnswer {
         !self.has_more
     }
 
+    pub fn note_gap(&mut self, kind: GapKind, reason: String) {
+        if self.gap.as_ref().is_none_or(|(known, _)| *known < kind) {
+            self.gap = Some((kind, reason));
+        }
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.found.is_empty() && !self.has_more
     }
 
     /// Says so if some rows raise no alert of their own.
     pub fn excess(&self) -> Option<String> {
-        self.has_more.then(|| {
-            format!(
-                "This period has more rows than may alert, which is {} or {} MiB. The first {} have alerts, and a \
-                 search finds all",
-                Self::ROWS_MAX,
-                Self::BYTES_MAX >> 20,
-                self.found.len()
-            )
-        })
+        self.has_more.then(|| Self::excess_after(self.found.len()))
     }
+
+    pub(crate) fn excess_after(rows: usize) -> String {
+        format!(
+            "This period has more rows than may alert, which is {} or {} MiB. The first {rows} have alerts, and a \
+             search finds all",
+            Self::ROWS_MAX,
+            Self::BYTES_MAX >> 20,
+        )
+    }
+}
+
+/// The alerts that a search of a period adds to those that it has had.
+#[derive(Default)]
+pub(crate) struct PeriodAlerts {
+    pub rows: Vec<(AlertId, Found)>,
+    /// With its text.
+    pub excess: Option<(AlertId, String)>,
 }
 
 #[derive(Clone)]
@@ -79,14 +95,18 @@ pub(crate) struct JudgedPeriod {
     pub time: TimeRange,
     /// None if the rule searches every source.
     pub sources: Option<Vec<(SourceId, String)>>,
-    pub answer: Arc<PeriodAnswer>,
+    pub alerts: Arc<PeriodAlerts>,
+    /// Why lines that are missing could undo them.
+    pub unconfirmed: Option<String>,
+    /// About what the answer took.
+    pub answer_bytes: usize,
 }
 
 impl JudgedPeriod {
     /// About what its alerts take.
     pub fn bytes(&self) -> usize {
         let names = self.sources.iter().flatten().map(|(_, name)| size_of::<String>() + name.len());
-        self.answer.bytes + self.answer.found.len() * (size_of::<Entry>() + names.sum::<usize>())
+        self.answer_bytes + self.alerts.rows.len() * (size_of::<Entry>() + names.sum::<usize>())
     }
 }
 
@@ -113,12 +133,13 @@ impl OfPeriod {
     }
 }
 
-fn json_of(fields: &Map<String, Value>) -> String {
+pub(crate) fn json_of(fields: &Map<String, Value>) -> String {
     serde_json::to_string(fields).expect("plain data always encodes")
 }
 
 impl BatchWriter {
-    pub(crate) fn push_period(&mut self, JudgedPeriod { rule, time, sources, answer }: &JudgedPeriod) {
+    pub(crate) fn push_period(&mut self, period: &JudgedPeriod) {
+        let JudgedPeriod { rule, time, sources, alerts, unconfirmed, .. } = period;
         let (info, end) = (rule.info(), time.to);
         let (source, name) = match sources.as_deref() {
             Some([(id, name)]) => (*id, name.as_str()),
@@ -128,34 +149,30 @@ impl BatchWriter {
         let names = names.unwrap_or_else(|| vec![EVERY_SOURCE.to_owned()]);
         let (key, level) = (RuleKey::of(&info.id), info.level);
         let label = Label { rule: key, level, source, historical: false, alerts: true, has_tallies: false };
-        let mut equals = HashMap::new();
-        let mut push = |line: Option<&FoundLine>, raw: String, fields: String, group, is_excess| {
-            // A line's file may have another name when a restored index judges the period again.
-            let first = match line {
-                Some(line) => row_id(&info.id, end, &format!("{} {} {raw}", line.source, line.time)),
-                None => row_id(&info.id, end, if is_excess { "" } else { &raw }),
-            };
-            let id = nth_id(first, *equals.entry(first).and_modify(|count| *count += 1).or_default());
+        let mut push = |id, line: Option<&FoundLine>, raw: String, fields: String, group, is_excess| {
             let (file, record) = line.map(|it| (it.file.clone(), it.record)).unwrap_or_default();
             let time_guessed = line.is_some_and(|it| it.time_guessed);
             let period = OfPeriod { time: *time, sources: names.clone(), fields, time_guessed, is_excess };
-            let (time, counted) = (line.map_or(end, |it| it.time), Counted::Scheduled(period.into()));
+            let counted = match unconfirmed {
+                Some(reason) => Counted::UnconfirmedPeriod(period.into(), reason.clone()),
+                None => Counted::Scheduled(period.into()),
+            };
+            let time = line.map_or(end, |it| it.time);
             let entry = Entry { id, file, record, time, raw, tallies: Vec::new(), counted };
             self.add(label, info, line.map_or(name, |it| &it.source), group, entry);
         };
-        if let Some((excess, schedule)) = answer.excess().zip(rule.schedule()) {
-            let raw = format!("{excess}: {}", schedule.search(end).0);
-            push(None, raw, String::new(), rule.group_of_row(None), true);
+        if let Some((id, raw)) = &alerts.excess {
+            push(*id, None, raw.clone(), String::new(), rule.group_of_row(None), true);
         }
-        for Found { fields, line } in &answer.found {
+        for (id, Found { fields, line }) in &alerts.rows {
             let group = rule.group_of_row(Some(fields));
             match line {
-                None => push(None, json_of(fields), String::new(), group, false),
+                None => push(*id, None, json_of(fields), String::new(), group, false),
                 Some(line) => {
                     let kept = fields.iter().filter(|(name, _)| rule.keeps_field(name));
                     let kept = Map::from_iter(kept.map(|(name, value)| (name.clone(), value.clone())));
                     let kept = if kept.is_empty() { String::new() } else { json_of(&kept) };
-                    push(Some(line), line.raw.clone(), kept, group, false)
+                    push(*id, Some(line), line.raw.clone(), kept, group, false)
                 }
             }
         }

@@ -358,6 +358,7 @@ impl RuleBook {
                 &edition.set,
                 &backend.catalog.latest(),
                 backend.shared_time(),
+                backend.catalog.format(),
             ));
             others.extend(crate::sighted::registers_for(&edition.set, &backend.catalog.latest()));
             if let Some((version, blob)) = copies::write(backend, bytes, expected, others).await? {

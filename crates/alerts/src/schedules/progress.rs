@@ -3,16 +3,18 @@
 //! Each enabled rule has a register, which the commit that saves the rule makes, and the one that stops it deletes. A
 //! period is known by its end.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{RegisterUpdate, Snapshot};
-use spoor_model::Timestamp;
-use spoor_rules::{RuleSet, Schedule};
+use spoor_catalog::{RegisterUpdate, SEVENTH, Snapshot};
+use spoor_model::{TimeRange, Timestamp};
+use spoor_rules::{Rule, RuleSet, Schedule};
 
-use crate::stored::encode;
+use super::rejudging::Rejudging;
+use super::stretches::Stretches;
+use crate::stored::{Trailing, encode};
 
-pub(crate) const PREFIX: &str = "scheduled-rules/";
+pub(crate) const PREFIX: &str = spoor_catalog::SCHEDULED_RULES;
 /// Every node holds them. Beyond this the oldest is given up.
 const STRETCHES_MAX: usize = 1_000;
 const REASON_BYTES_MAX: usize = 400;
@@ -21,31 +23,41 @@ const REASON_BYTES_MAX: usize = 400;
 pub(crate) struct RuleProgress {
     /// Each period that ends by then has been judged, or is owed.
     pub tried_through: Timestamp,
-    /// Oldest first. Each has the periods that end after its first time, and the last ends at its second, whatever
-    /// the schedule has become.
-    owed: Vec<(Timestamp, Timestamp)>,
+    /// Those that no complete answer has judged.
+    owed: Stretches,
     given_up: u64,
     /// Why the last attempt that failed did. Empty once all are judged.
     pub reason: String,
+    /// From format 7 on.
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    pub rejudging: Trailing<Option<Rejudging>>,
 }
 
 /// What a commit of these rules must include. A rule's first period is the one that `now` is in.
-pub(crate) fn registers_for(rules: &RuleSet, snapshot: &Snapshot, now: Timestamp) -> Vec<RegisterUpdate> {
-    let running = rules.rules().iter().filter(|rule| rule.is_enabled() && rule.schedule().is_some());
-    let names = BTreeSet::from_iter(running.map(|rule| register_of(&rule.info().id)));
-    exactly(PREFIX, names, snapshot, &encode(&RuleProgress { tried_through: now, ..RuleProgress::default() }))
+pub(crate) fn registers_for(
+    rules: &RuleSet,
+    snapshot: &Snapshot,
+    now: Timestamp,
+    format: u16,
+) -> Vec<RegisterUpdate> {
+    let first_progress = |rule: &Rule| {
+        let schedule = rule.schedule().filter(|_| rule.is_enabled())?;
+        let rejudging = Trailing((format >= SEVENTH).then(|| Rejudging::new(schedule, now, Timestamp::MIN)));
+        let progress = RuleProgress { tried_through: now, rejudging, ..RuleProgress::default() };
+        Some((register_of(&rule.info().id), encode(&progress)))
+    };
+    exactly(PREFIX, rules.rules().iter().filter_map(first_progress).collect(), snapshot)
 }
 
-/// Leaves just these registers under the prefix. Those that are new have this value.
+/// Leaves just these registers under the prefix. Only those that are new get their value.
 pub(crate) fn exactly(
     prefix: &str,
-    mut names: BTreeSet<String>,
+    mut wanted: BTreeMap<String, Vec<u8>>,
     snapshot: &Snapshot,
-    value: &[u8],
 ) -> Vec<RegisterUpdate> {
-    let stopped = snapshot.registers(prefix).filter(|(name, _)| !names.remove(*name));
+    let stopped = snapshot.registers(prefix).filter(|(name, _)| wanted.remove(*name).is_none());
     let mut updates = Vec::from_iter(stopped.map(|(name, it)| RegisterUpdate::delete(name, it.version)));
-    updates.extend(names.into_iter().map(|name| RegisterUpdate::set(name, None, value.to_vec())));
+    updates.extend(wanted.into_iter().map(|(name, value)| RegisterUpdate::set(name, None, value)));
     updates
 }
 
@@ -56,27 +68,26 @@ pub(crate) fn register_of(rule: &str) -> String {
 impl RuleProgress {
     /// The newest period that is owed and ends before this time.
     pub fn owed_before(&self, schedule: &Schedule, time: Timestamp) -> Option<Timestamp> {
-        self.owed.iter().rev().find_map(|&(after, through)| {
-            Some(if through < time { through } else { schedule.end_before(time) }).filter(|end| *end > after)
-        })
+        self.owed.last_before(schedule, time)
     }
 
     pub fn first_owed(&self, schedule: &Schedule) -> Option<Timestamp> {
-        self.owed.first().map(|&(after, through)| schedule.end_after(after).min(through))
+        self.owed.first_after(schedule, Timestamp::MIN)
     }
 
     pub fn not_judged(&self, schedule: &Schedule) -> u64 {
-        self.given_up + self.owed.iter().map(|stretch| periods_in(schedule, *stretch)).sum::<u64>()
+        self.given_up + self.owed.count(schedule)
+    }
+
+    /// Whether some period that the other takes for judged may not be so here.
+    pub fn owes_more_than(&self, other: &Self) -> bool {
+        self.owed != other.owed || self.tried_through < other.tried_through
     }
 
     pub fn note_judged(&mut self, schedule: &Schedule, end: Timestamp) {
         self.tried_through = self.tried_through.max(end);
-        if let Some(at) = self.owed.iter().position(|&(after, through)| after < end && end <= through) {
-            let (after, through) = self.owed[at];
-            let rest = [(after, schedule.end_before(end)), (end, through)];
-            self.owed.splice(at..=at, rest.into_iter().filter(|(after, through)| after < through));
-            self.keep_within_limit(schedule);
-        }
+        self.owed.remove(schedule, end);
+        self.given_up += self.owed.cut_to(schedule, STRETCHES_MAX);
         if self.not_judged(schedule) == 0 {
             self.reason.clear();
         }
@@ -84,33 +95,17 @@ impl RuleProgress {
 
     pub fn note_failed(&mut self, schedule: &Schedule, end: Timestamp, reason: &str) {
         self.reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].to_owned();
-        if end <= self.tried_through {
-            return;
+        if end > self.tried_through {
+            self.owed.add(std::mem::replace(&mut self.tried_through, end), end);
+        } else if self.owed_before(schedule, TimeRange::at(end).to) != Some(end) {
+            self.owed.add(schedule.end_before(end), end);
         }
-        match self.owed.last_mut() {
-            Some((_, through)) if *through == self.tried_through => *through = end,
-            _ => self.owed.push((self.tried_through, end)),
-        }
-        self.tried_through = end;
-        self.keep_within_limit(schedule);
+        self.given_up += self.owed.cut_to(schedule, STRETCHES_MAX);
     }
-
-    fn keep_within_limit(&mut self, schedule: &Schedule) {
-        if self.owed.len() > STRETCHES_MAX {
-            self.given_up += periods_in(schedule, self.owed.remove(0));
-        }
-    }
-}
-
-fn periods_in(schedule: &Schedule, (after, through): (Timestamp, Timestamp)) -> u64 {
-    let between = schedule.end_before(through).since(schedule.end_by(after));
-    1 + (between.as_nanos() / schedule.every.as_nanos()) as u64
 }
 
 #[cfg(test)]
 mod tests {
-    use spoor_rules::Rule;
-
     use super::*;
 
     fn every(seconds: u32) -> Schedule {

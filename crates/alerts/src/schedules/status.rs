@@ -6,10 +6,12 @@ use spoor_model::Timestamp;
 use spoor_rules::{Rule, RuleSet};
 
 use super::progress::{PREFIX, RuleProgress, register_of};
+use super::rejudging::REACH;
 use crate::stored::decode;
 
 /// A quiet source with notifications is listed only every 90 seconds.
 const NOTABLE_SECONDS: u64 = 120;
+const TOO_LATE_SHOWN_SECONDS: u64 = 86_400;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScheduleStatus {
@@ -69,7 +71,21 @@ impl ScheduleStatus {
             let reason = &progress.reason;
             format!("Scheduled rule {id} has not judged {not_judged} of its periods{since}: {reason}.")
         });
-        let warning = behind.into_iter().chain(unjudged).reduce(|first, second| format!("{first} {second}"));
+        let too_late_at = progress.rejudging.0.as_ref().and_then(|it| it.too_late_at);
+        let too_late = too_late_at.filter(|at| now.since(*at).as_secs() < TOO_LATE_SHOWN_SECONDS).map(|at| {
+            let days = REACH.as_secs() / 86_400;
+            format!(
+                "Scheduled rule {id} could not judge lines that came after {days} days, or after their period's alerts \
+                 had expired, last at {at}. A backtest finds them."
+            )
+        });
+        let ahead = (progress.tried_through.since(now).as_secs() >= NOTABLE_SECONDS).then(|| {
+            format!("Scheduled rule {id} waits until {next}, since a clock was ahead. Disable and enable it.")
+        });
+        let warning = [behind, unjudged, too_late, ahead]
+            .into_iter()
+            .flatten()
+            .reduce(|first, second| format!("{first} {second}"));
         Some(Self {
             rule: id.clone(),
             tried_through: progress.tried_through,

@@ -1,8 +1,12 @@
 //! The duty that runs the scheduled rules.
 //!
 //! A period's alerts and its rule's progress are one commit, which is refused if the progress has changed since it was
-//! read. So each period has one verdict, however many nodes have searched it. See journal/scheduled-rules.md.
+//! read. So each row alerts once, however many nodes have searched its period, and however often. See
+//! journal/scheduled-rules.md and journal/late-lines.md.
 
+mod alerted;
+mod arrivals;
+mod judge;
 mod search;
 mod track;
 
@@ -10,15 +14,16 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_catalog::{RegisterUpdate, SEVENTH, Snapshot};
-use spoor_model::{ObjectKind, Timestamp};
-use spoor_rules::Rule;
+use spoor_catalog::{Command, CommitError, Ledger, LineTimes, Refusal, RegisterUpdate, SEVENTH, Snapshot};
+use spoor_model::{ObjectKind, Seq, TimeRange, Timestamp};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::arrivals::ArrivalCursor;
+use self::judge::{Outcome, judge};
 pub use self::search::{PeriodSearch, PeriodSearcher, SearchedSources};
-use self::track::Track;
+use self::track::{Times, Track};
 use crate::RuleBook;
 use crate::batch::{BatchWriter, JudgedPeriod};
 use crate::error::Result;
@@ -59,8 +64,8 @@ pub(crate) async fn run(backend: &Backend, book: &RuleBook, searcher: Arc<dyn Pe
     catalog.keep_running(DUTY, run).await;
 }
 
-/// A rule's sources, and a time before which all that landed in them had been indexed.
-type Readiness = Arc<(SearchedSources, Timestamp)>;
+/// A rule's sources, and how far they had been indexed.
+type Readiness = Arc<(SearchedSources, Times)>;
 
 struct Scheduler<'a> {
     backend: &'a Backend,
@@ -74,7 +79,8 @@ struct Scheduler<'a> {
     searches: JoinSet<Option<Searched>>,
     unrecorded_bytes: usize,
     store_at: Instant,
-    has_reserved_lists: bool,
+    /// From format 7 on.
+    arrivals: Option<ArrivalCursor>,
 }
 
 struct Turn {
@@ -85,36 +91,25 @@ struct Turn {
 
 struct Searched {
     turn: Turn,
-    end: Timestamp,
-    outcome: std::result::Result<JudgedPeriod, String>,
+    outcome: std::result::Result<Outcome, String>,
 }
 
 impl<'a> Scheduler<'a> {
     fn new(backend: &'a Backend, book: &'a RuleBook, searcher: Arc<dyn PeriodSearcher>) -> Self {
-        let (tracks, busy, queue, searches, unrecorded_bytes, has_reserved_lists) = Default::default();
+        let (tracks, busy, queue, searches, unrecorded_bytes, arrivals) = Default::default();
         let store_at = Instant::now() + STORE_INTERVAL;
-        Self {
-            backend,
-            book,
-            searcher,
-            tracks,
-            busy,
-            queue,
-            searches,
-            unrecorded_bytes,
-            store_at,
-            has_reserved_lists,
-        }
+        Self { backend, book, searcher, tracks, busy, queue, searches, unrecorded_bytes, store_at, arrivals }
     }
 
     async fn round(&mut self) -> Result<()> {
-        if !self.has_reserved_lists && self.backend.catalog.format() >= SEVENTH {
+        if self.arrivals.is_none() && self.backend.catalog.format() >= SEVENTH {
             self.book.reserve_lists_of_scheduled_rules().await?;
-            self.has_reserved_lists = true;
+            self.arrivals = Some(ArrivalCursor::default());
         }
-        let (snapshot, until) = (self.backend.catalog.latest(), Instant::now() + ROUND);
-        self.follow(&snapshot).await?;
-        self.queue_those_due(&snapshot);
+        let (ledger, until) = (self.backend.catalog.ledger(), Instant::now() + ROUND);
+        self.follow(&ledger).await?;
+        self.backend.catalog.attend(DUTY, self.heed_arrivals(&ledger)).await?;
+        self.queue_those_due(ledger.snapshot());
         loop {
             self.start_searches();
             tokio::select! {
@@ -132,8 +127,15 @@ impl<'a> Scheduler<'a> {
 
     /// Takes up the saved rules. Where a register has been changed by another, or by a commit whose answer was lost, what
     /// was built on it is dropped.
-    async fn follow(&mut self, snapshot: &Snapshot) -> Result<()> {
+    async fn follow(&mut self, ledger: &Ledger) -> Result<()> {
+        let (snapshot, now) = (ledger.snapshot(), self.backend.shared_time());
         let (rules, mut earlier) = (self.book.as_written(snapshot).await?, std::mem::take(&mut self.tracks));
+        if let Some(arrivals) = &mut self.arrivals
+            && (earlier.is_empty() || arrivals.is_overtaken(ledger))
+        {
+            earlier.clear();
+            arrivals.rewind(ledger);
+        }
         for (name, register) in snapshot.registers(PREFIX) {
             let id = &name[PREFIX.len()..];
             let Some(rule) = rules.get(id).filter(|rule| rule.schedule().is_some()) else { continue };
@@ -144,7 +146,7 @@ impl<'a> Scheduler<'a> {
                     Track::new(rule.clone(), register.version, decode(&register.value)?)
                 }
             };
-            if track.follow(rule) {
+            if track.follow(rule, now, self.arrivals.is_some()) {
                 self.busy.remove(id);
             }
             self.tracks.insert(id.to_owned(), track);
@@ -155,11 +157,37 @@ impl<'a> Scheduler<'a> {
         Ok(())
     }
 
+    /// Reopens the periods that have gained lines.
+    async fn heed_arrivals(&mut self, ledger: &Ledger) -> Result<()> {
+        let Some(arrivals) = &mut self.arrivals else { return Ok(()) };
+        let (by_source, now) = (arrivals.read(ledger).await?, self.backend.shared_time());
+        let mut by_sources = HashMap::<Vec<String>, LineTimes>::new();
+        for track in self.tracks.values_mut().filter(|_| !by_source.is_empty()) {
+            let of_its_sources = || {
+                let mut all = LineTimes::default();
+                for (id, times) in &by_source {
+                    let state =
+                        ledger.snapshot().source(*id).filter(|it| track.rule().reads_source(&it.source));
+                    let kept = state.map_or(TimeRange::EMPTY, |it| TimeRange {
+                        from: it.searchable_from(),
+                        ..TimeRange::ALL
+                    });
+                    times.ranges().for_each(|time| all.add(time.intersect(kept)));
+                }
+                all
+            };
+            let times = by_sources.entry(track.rule().sources().to_vec()).or_insert_with(of_its_sources);
+            times.ranges().for_each(|time| track.note_arrival(time, now));
+        }
+        Ok(())
+    }
+
     /// The time is read before the lag, and the lag before each search confirms its snapshot.
     fn queue_those_due(&mut self, snapshot: &Snapshot) {
         let (now, mut by_sources) = (self.backend.shared_time(), HashMap::<_, Readiness>::new());
         for (id, track) in &self.tracks {
-            if self.busy.contains_key(id) || track.next_period(now).is_none() {
+            if self.busy.contains_key(id) || track.next_period(Times { now, indexed_through: now }).is_none()
+            {
                 continue;
             }
             let readiness = by_sources.entry(track.rule().sources()).or_insert_with(|| {
@@ -169,7 +197,8 @@ impl<'a> Scheduler<'a> {
                 } else {
                     self.searcher.lag(&sources.ids)
                 };
-                Arc::new((sources, lag.map_or(Timestamp::MIN, |lag| now.minus(lag).minus(LAG_ERROR))))
+                let indexed_through = lag.map_or(Timestamp::MIN, |lag| now.minus(lag).minus(LAG_ERROR));
+                Arc::new((sources, Times { now, indexed_through }))
             });
             let turn =
                 Turn { rule: id.clone(), readiness: readiness.clone(), dropped: CancellationToken::new() };
@@ -183,27 +212,28 @@ impl<'a> Scheduler<'a> {
             && self.unrecorded_bytes < UNRECORDED_BYTES_MAX
             && let Some(turn) = self.queue.pop_front()
         {
-            let Some(track) = self.tracks.get(&turn.rule).filter(|_| !turn.dropped.is_cancelled()) else {
+            let Some(track) = self.tracks.get_mut(&turn.rule).filter(|_| !turn.dropped.is_cancelled()) else {
                 continue;
             };
-            let Some(end) = track.next_period(turn.readiness.1) else {
+            let Some(task) = track.start(turn.readiness.1) else {
                 self.busy.remove(&turn.rule);
                 continue;
             };
             let (backend, searcher, rule) =
                 (self.backend.clone(), self.searcher.clone(), track.rule().clone());
             self.searches.spawn(async move {
-                let judging = judge(&backend, &*searcher, &rule, end, &turn.readiness.0);
+                let judging = judge(&backend, &*searcher, &rule, &task, &turn.readiness.0);
                 let outcome = turn.dropped.run_until_cancelled(judging).await?;
-                Some(Searched { turn, end, outcome })
+                Some(Searched { turn, outcome })
             });
         }
     }
 
-    fn note(&mut self, Searched { turn, end, outcome }: Searched) {
+    fn note(&mut self, Searched { turn, outcome }: Searched) {
         if let Some(track) = self.tracks.get_mut(&turn.rule).filter(|_| !turn.dropped.is_cancelled()) {
-            self.unrecorded_bytes += outcome.as_ref().map_or(0, JudgedPeriod::bytes);
-            track.note(end, outcome);
+            self.unrecorded_bytes +=
+                outcome.iter().flat_map(|it| &it.alerts).map(JudgedPeriod::bytes).sum::<usize>();
+            track.note(outcome, self.backend.shared_time());
             self.queue.push_back(turn);
         }
     }
@@ -212,30 +242,23 @@ impl<'a> Scheduler<'a> {
     async fn commit(&mut self) -> Result<()> {
         let (backend, stores_all) = (self.backend, Instant::now() >= self.store_at);
         let is_due = |track: &Track| track.has_news() || stores_all && !track.is_stored();
-        let due = Vec::from_iter(self.tracks.iter_mut().filter(|(_, track)| is_due(track)));
-        if due.is_empty() {
+        if !self.tracks.values().any(is_due)
+            && !(stores_all && self.arrivals.as_ref().is_some_and(|it| it.has_moved))
+        {
             return Ok(());
         }
+        let due = self.tracks.iter_mut().filter(|(_, track)| is_due(track) || track.has_heeded_arrivals());
+        let due = Vec::from_iter(due);
         let store = |(id, track): &(&String, &mut Track)| {
             RegisterUpdate::set(register_of(id), Some(track.version), encode(&track.progress))
         };
-        let (registers, mut alerts) = (due.iter().map(store).collect(), Vec::new());
+        let registers = due.iter().map(store).chain(self.arrivals.iter().map(ArrivalCursor::store)).collect();
         let periods = Vec::from_iter(due.iter().flat_map(|(_, track)| track.unrecorded.clone()));
-        let object = backend.new_object();
-        let write = move || {
-            let mut writer = BatchWriter::default();
-            periods.iter().for_each(|period| writer.push_period(period));
-            writer.finish(object)
+        let Some(version) = record(backend, registers, periods, self.arrivals.is_some()).await? else {
+            return Ok(backend.catalog.confirmed().await.map(drop)?);
         };
-        if let Some(batch) = compute(write).await? {
-            let batch = batch.with_appendix(backend).await?;
-            backend.upload(ObjectKind::Alerts, object, batch.bytes).await?;
-            alerts.push(batch.meta);
-        }
-        match backend.transact(registers, alerts).await? {
-            Some(version) => due.into_iter().for_each(|(_, track)| track.note_stored(version)),
-            None => return Ok(backend.catalog.confirmed().await.map(drop)?),
-        }
+        due.into_iter().for_each(|(_, track)| track.note_stored(version));
+        self.arrivals.iter_mut().for_each(|it| it.note_stored(version));
         if stores_all {
             self.store_at = Instant::now() + STORE_INTERVAL;
         }
@@ -243,18 +266,35 @@ impl<'a> Scheduler<'a> {
     }
 }
 
-async fn judge(
+/// The registers' new version. None if the commit was refused.
+async fn record(
     backend: &Backend,
-    searcher: &dyn PeriodSearcher,
-    rule: &Rule,
-    end: Timestamp,
-    sources: &SearchedSources,
-) -> std::result::Result<JudgedPeriod, String> {
-    sources.missing.clone().map_or(Ok(()), Err)?;
-    let (query, time) = rule.schedule().expect("only scheduled rules are tracked").search(end);
-    let answer = searcher.answer(PeriodSearch { query, time, sources: sources.names.clone() }).await?;
-    sources.check_retention(&backend.catalog.latest(), time)?;
-    let named = sources.ids.iter().copied().zip(sources.names.iter().cloned());
-    let named = (!rule.sources().is_empty()).then(|| named.collect());
-    Ok(JudgedPeriod { rule: rule.clone(), time, sources: named, answer: answer.into() })
+    registers: Vec<RegisterUpdate>,
+    periods: Vec<JudgedPeriod>,
+    leaves_notes: bool,
+) -> Result<Option<Seq>> {
+    let (object, mut alerts) = (backend.new_object(), Vec::new());
+    let noted = periods.iter().filter(|_| leaves_notes);
+    let notes = Vec::from_iter(noted.map(|it| alerted::note(&it.rule.info().id, it.time.to, object)));
+    let write = move || {
+        let mut writer = BatchWriter::default();
+        periods.iter().for_each(|period| writer.push_period(period));
+        writer.finish(object)
+    };
+    if let Some(batch) = compute(write).await? {
+        let batch = batch.with_appendix(backend).await?;
+        backend.upload(ObjectKind::Alerts, object, batch.bytes).await?;
+        alerts.push(batch.meta);
+    }
+    // The registers' versions already keep rivals out.
+    let notes = Command::NoteAlerted { as_of: Seq::MAX, notes };
+    match backend
+        .catalog
+        .commit(Command::Together(vec![Command::Transact { registers, alerts }, notes]))
+        .await
+    {
+        Ok(committed) => Ok(Some(committed.seq)),
+        Err(CommitError::Refused(Refusal::RegisterChanged(_) | Refusal::Fenced(_))) => Ok(None),
+        Err(error) => Err(error.into()),
+    }
 }

@@ -14,7 +14,7 @@ pub trait PeriodSearcher: Send + Sync + 'static {
     /// The largest of these sources'. None if one is not known.
     fn lag(&self, sources: &BTreeSet<SourceId>) -> Option<Duration>;
 
-    /// On a snapshot that it confirms. Anything but a complete answer is an error, which says why.
+    /// On a snapshot that it confirms.
     fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, String>>;
 }
 

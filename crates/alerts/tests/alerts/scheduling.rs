@@ -14,7 +14,8 @@ use spoor_alerts::{
     AlertFilter, DestinationKind, ListedAlert, NewDestination, PeriodAnswer, PeriodSearch, PeriodSearcher,
     SaveOutcome, ScheduleStatus,
 };
-use spoor_model::{Clock, SourceId};
+use spoor_catalog::{Arrival, Command, LineTimes};
+use spoor_model::{Clock, GapKind, SourceId, TimeRange, Timestamp};
 
 use crate::fixture::{Cluster, Node, seconds};
 
@@ -28,6 +29,7 @@ struct Index {
     lag: Mutex<Option<Duration>>,
     rows: Mutex<Rows>,
     searches: Mutex<usize>,
+    gap: Mutex<Option<GapKind>>,
 }
 
 impl Index {
@@ -36,6 +38,7 @@ impl Index {
             lag: Some(Duration::ZERO).into(),
             rows: Mutex::new(Box::new(rows)),
             searches: 0.into(),
+            gap: None.into(),
         })
     }
 }
@@ -51,6 +54,7 @@ impl PeriodSearcher for Index {
         async move {
             seconds(0.2).await;
             let mut answer = PeriodAnswer::default();
+            self.gap.lock().inspect(|kind| answer.note_gap(*kind, "logs: a file failed".into()));
             rows?.into_iter().for_each(|row| _ = answer.push(serde_json::from_value(row).unwrap(), None));
             Ok(answer)
         }
@@ -67,6 +71,12 @@ async fn start(cluster: &Cluster, address: &str, index: &Arc<Index>) -> Node {
 /// Its query is its ID.
 fn rule(id: &str, every: u32, more: &str) -> String {
     format!("id: {id}\nschedule: {every}s\nwindow: 1m\ndelay: 1s\nquery: {id}\n{more}")
+}
+
+fn by_user(id: &str, every: u32, bound: &str) -> String {
+    format!(
+        "id: {id}\nschedule: {every}s\nwindow: {every}s\ndelay: 1s\nquery: {id} | count by user | where count {bound}"
+    )
 }
 
 fn clock(cluster: &Cluster) -> i64 {
@@ -165,7 +175,7 @@ async fn a_period_waits_for_the_lag_and_one_with_a_gap_is_owed_and_holds_up_no_o
     let node = start(&cluster, "a", &index).await;
     wait_until(&cluster, 101).await;
     *index.lag.lock() = None;
-    node.add_rules([rule("silent", 100, "")]).await;
+    node.add_rules([by_user("silent", 100, "< 1")]).await;
     wait_until(&cluster, 390).await;
     assert!(node.periods_of("silent").await.is_empty());
     assert!(node.schedule_of("silent").await.warning.unwrap().contains("behind"));
@@ -193,7 +203,7 @@ async fn a_period_waits_for_the_lag_and_one_with_a_gap_is_owed_and_holds_up_no_o
 
     // Under another schedule too, each period that is owed is judged, and no time is passed over.
     *index.rows.lock() = with_gaps(&[]);
-    node.add_rules([rule("silent", 1000, "")]).await;
+    node.add_rules([by_user("silent", 1000, "< 1")]).await;
     wait_until(&cluster, 3020).await;
     assert_eq!(node.periods_of("silent").await, Vec::from_iter((200..=2000).step_by(100).chain([3000])));
     assert_eq!(node.schedule_of("silent").await.warning, None);
@@ -295,4 +305,173 @@ async fn a_list_stays_while_a_scheduled_rule_names_it() {
     assert!(lists.remove("feed").await.unwrap_err().to_string().contains("the rule r names"));
     node.alerts.rules().remove(["r".to_owned()]).await.unwrap();
     lists.remove("feed").await.unwrap();
+}
+
+/// Each line's second and user.
+type Lines = Arc<Mutex<Vec<(i64, String)>>>;
+
+/// Counts them by user, in a window of so many seconds.
+fn index_of(lines: &Lines, window: i64) -> Arc<Index> {
+    let lines = lines.clone();
+    Index::new(move |_, end, _| {
+        let mut counts = BTreeMap::<String, u64>::new();
+        for (_, user) in lines.lock().iter().filter(|(second, _)| (end - window..end).contains(second)) {
+            *counts.entry(user.clone()).or_default() += 1;
+        }
+        Ok(counts.into_iter().map(|(user, count)| json!({ "user": user, "count": count })).collect())
+    })
+}
+
+impl Node {
+    /// Does an indexer's part.
+    async fn land_line(&self, lines: &Lines, second: i64, user: &str) {
+        lines.lock().push((second, user.to_owned()));
+        let (source, mut times) =
+            (self.catalog.latest().source_named("logs").unwrap().source.id, LineTimes::default());
+        times.add(TimeRange::at(Timestamp::from_seconds(START + second)));
+        while self
+            .catalog
+            .commit(Command::NoteArrivals(vec![Arrival { source, times: times.clone() }]))
+            .await
+            .is_err()
+        {}
+    }
+
+    /// Each as its period's end and its user, with `?` after an unconfirmed one. Sorted.
+    async fn rows_of(&self, rule: &str) -> Vec<String> {
+        let brief = |it: &ListedAlert| {
+            let (end, user) =
+                (it.period.unwrap().to.seconds() - START, it.row.as_ref().unwrap()["user"].as_str().unwrap());
+            format!("{end} {user}{}", if it.unconfirmed.is_some() { "?" } else { "" })
+        };
+        let mut rows = Vec::from_iter(self.alerts_of(rule).await.iter().map(brief));
+        rows.sort();
+        rows
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_group_of_a_period_alerts_once_however_late_its_lines_and_whoever_runs_the_rule() {
+    for seed in 0..8 {
+        let (cluster, mut random, lines) =
+            (Cluster::new(seed), StdRng::seed_from_u64(seed), Lines::default());
+        let index = index_of(&lines, 20);
+        let mut nodes = vec![start(&cluster, "a", &index).await, start(&cluster, "b", &index).await];
+        wait_until(&cluster, 101).await;
+        nodes[0].add_rules([by_user("r", 10, ">= 1").replace("window: 10s", "window: 20s")]).await;
+        for step in 0..60 {
+            let second = clock(&cluster) - random.random_range(0..150);
+            nodes[0].land_line(&lines, second, &format!("u{}", random.random_range(0..3))).await;
+            let at = random.random_range(0..nodes.len());
+            match random.random_range(0..12) {
+                0 | 1 => {
+                    cluster.kill(&nodes[at]);
+                    nodes[at] = start(&cluster, &format!("n{step}"), &index).await;
+                }
+                2 => {
+                    let rival = cluster.double(&nodes[at]);
+                    rival.start_scheduling(index.clone());
+                    tokio::spawn(seconds(40.0).map(move |()| rival.abort()));
+                }
+                3 => *index.gap.lock() = Some(GapKind::Lasting),
+                4 => *index.gap.lock() = None,
+                _ => {}
+            }
+            seconds(random.random_range(0.0..6.0)).await;
+        }
+        seconds(120.0).await;
+        let due = |(second, user): &(i64, String)| {
+            let ends =
+                [10, 20].map(|it| second.div_euclid(10) * 10 + it).into_iter().filter(|end| *end > 101);
+            Vec::from_iter(ends.map(|end| format!("{end} {user}")))
+        };
+        let expected = BTreeSet::from_iter(lines.lock().iter().flat_map(due));
+        assert_eq!(nodes[0].rows_of("r").await, Vec::from_iter(expected), "seed {seed}");
+        nodes.iter().for_each(|node| cluster.kill(node));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_or_the_lag_holds_back_only_the_rows_that_it_could_undo_and_those_not_for_ever() {
+    for (is_lagging, patience) in [(false, 600), (true, 4_200)] {
+        let (cluster, lines) = (Cluster::new(7), Lines::default());
+        let index = index_of(&lines, 100);
+        let node = start(&cluster, "a", &index).await;
+        wait_until(&cluster, 101).await;
+        match is_lagging {
+            true => *index.lag.lock() = None,
+            false => *index.gap.lock() = Some(GapKind::Lasting),
+        }
+        node.add_rules([by_user("many", 100, ">= 1"), by_user("few", 100, "< 3")]).await;
+        node.land_line(&lines, 150, "ann").await;
+        wait_until(&cluster, 280).await;
+        assert_eq!(node.rows_of("many").await, ["200 ann"]);
+        wait_until(&cluster, 190 + patience).await;
+        assert!(node.rows_of("few").await.is_empty());
+        wait_until(&cluster, 220 + patience).await;
+        assert_eq!(node.rows_of("few").await, ["200 ann?"]);
+
+        lines.lock().extend([(151, "ann".to_owned()), (152, "bob".to_owned())]);
+        (*index.gap.lock(), *index.lag.lock()) = (None, Some(Duration::ZERO));
+        seconds(300.0).await;
+        assert_eq!(node.rows_of("many").await, ["200 ann", "200 bob"]);
+        assert_eq!(node.rows_of("few").await, ["200 ann?", "200 bob"]);
+        assert_eq!(node.schedule_of("few").await.warning, None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trickle_of_late_lines_takes_few_searches_and_one_beyond_the_reach_is_told_of() {
+    let (cluster, lines) = (Cluster::new(8), Lines::default());
+    let index = index_of(&lines, 1_000);
+    let node = start(&cluster, "a", &index).await;
+    wait_until(&cluster, 101).await;
+    node.add_rules([by_user("r", 1_000, ">= 1")]).await;
+    wait_until(&cluster, 1_010).await;
+    while clock(&cluster) < 1_300 {
+        node.land_line(&lines, 500, "ann").await;
+        seconds(1.0).await;
+    }
+    assert!(*index.searches.lock() <= 7 && node.rows_of("r").await == ["1000 ann"]);
+    cluster.skip_ahead(8.0 * 86_400.0);
+    node.land_line(&lines, 500, "bob").await;
+    seconds(300.0).await;
+    assert!(node.schedule_of("r").await.warning.unwrap().contains("after 7 days"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_period_that_was_judged_under_format_6_or_another_schedule_does_not_page_again() {
+    let (mut cluster, lines) = (Cluster::new(9), Lines::default());
+    cluster.catalog_config.latest_format = spoor_catalog::SIXTH;
+    let index = index_of(&lines, 100);
+    let old = start(&cluster, "a", &index).await;
+    wait_until(&cluster, 101).await;
+    old.add_rules([by_user("r", 100, ">= 1")]).await;
+    lines.lock().push((150, "ann".to_owned()));
+    wait_until(&cluster, 230).await;
+    let node = cluster.upgrade(&old).await;
+    node.alerts.start_scheduling(index.clone());
+    node.land_line(&lines, 460, "bob").await;
+    wait_until(&cluster, 630).await;
+    node.add_rules([by_user("r", 120, ">= 1")]).await;
+    seconds(5.0).await;
+    for (second, user) in [(151, "ann"), (461, "bob"), (462, "cy")] {
+        node.land_line(&lines, second, user).await;
+    }
+    seconds(60.0).await;
+    assert_eq!(node.rows_of("r").await, ["200 ann", "500 bob", "560 cy"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_periods_that_a_fast_clock_has_had_judged_are_judged_again_in_their_time() {
+    let (cluster, lines) = (Cluster::new(10), Lines::default());
+    let node = start(&cluster, "a", &index_of(&lines, 100)).await;
+    wait_until(&cluster, 101).await;
+    node.add_rules([by_user("r", 100, ">= 1")]).await;
+    cluster.skip_ahead(1_000.0);
+    seconds(30.0).await;
+    cluster.put_clock_right();
+    lines.lock().push((250, "ann".to_owned()));
+    wait_until(&cluster, 320).await;
+    assert_eq!(node.rows_of("r").await, ["300 ann"]);
 }

@@ -216,6 +216,8 @@ pub enum Command {
         order: Seq,
         marked: Vec<TimeRange>,
     },
+    /// From format 7 on. Goes with the commit that publishes these lines, and at most once.
+    NoteArrivals(Vec<crate::Arrival>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 pub(crate) mod alert_lists;
 pub(crate) mod alerted;
+pub(crate) mod arrivals;
 pub(crate) mod backfill;
 pub(crate) mod census;
 mod change;

@@ -61,6 +61,8 @@ pub enum Table {
     AlertLists = 37,
     /// The object that an alert batch had, to a [`RewrittenBatch`]. From format 6 on.
     RewrittenAlerts = 43,
+    /// Commit, to its [`Arrival`](crate::Arrival)s. From format 7 on.
+    Arrivals = 51,
 }
 
 const FILE_PREFIX_BYTES: usize = 5;
@@ -162,6 +164,9 @@ pub fn is_obsolete(key: &[u8], snapshot: &Snapshot) -> bool {
         }
         Some((&table, rest)) if table == Table::Requests as u8 => {
             rest.first_chunk().is_some_and(|since| request_is_forgotten(u64::from_be_bytes(*since), snapshot))
+        }
+        Some((&table, rest)) if table == Table::Arrivals as u8 => {
+            rest.first_chunk().is_some_and(|commit| u64::from_be_bytes(*commit) <= snapshot.arrivals_read().0)
         }
         _ => false,
     }

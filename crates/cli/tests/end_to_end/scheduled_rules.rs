@@ -108,6 +108,27 @@ async fn a_partial_answer_raises_no_false_silence_and_is_hidden_from_a_limited_t
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn late_lines_alert_once_though_a_file_has_failed_and_a_backfill_reopens_nothing() {
+    let user = User::new().await;
+    let rule = |id, stages| format!("id: {id}\nschedule: 1s\nwindow: 1s\nquery: host=*{stages}\n");
+    user.add_rules(&[rule("lines", ""), rule("hosts", " | count by host")].join("---\n")).await;
+    let time = SystemClock.now().plus(Duration::from_secs(2));
+    let line = |host: &str, time| format!("{}\n", json!({ "time": time, "host": host }));
+    let later = time.plus(Duration::from_secs(2));
+    user.land("a.json", line("ann", time) + &line("ann", later)).await;
+    user.alerts("lines", 2).await;
+    user.alerts("hosts", 2).await;
+
+    user.write("other/old.json", line("old", time));
+    user.ok(&["source", "add", "other", user.path("other").to_str().unwrap()]).await;
+    user.land("b.json.gz", b"\x1f\x8b\x08 not sound").await;
+    user.land("a.json", line("ann", time) + &line("ann", later).repeat(2) + &line("bob", later)).await;
+    let (lines, hosts) = (user.alerts("lines", 4).await, user.alerts("hosts", 3).await);
+    assert_eq!(BTreeSet::from_iter(lines.iter().map(|it| it["id"].as_str())).len(), 4);
+    assert_eq!(Vec::from_iter(hosts.iter().map(|it| &it["row"]["host"])), ["ann", "ann", "bob"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn what_a_scheduled_rule_cannot_do_is_refused_with_the_reason() {
     let user = User::new().await;
     user.write("rules/silent.yml", SILENT.replace("1s", "1d"));

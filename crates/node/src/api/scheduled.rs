@@ -89,8 +89,8 @@ async fn judge_periods(
         for warning in summary.warnings.into_iter().chain(excess) {
             total.warnings.extend((!total.warnings.contains(&warning)).then_some(warning));
         }
-        // As in the rule's own run, a partial answer raises nothing.
-        found.retain(|_| summary.uncovered.is_empty());
+        // As in the rule's own run, a partial answer raises only the rows that missing lines cannot undo.
+        found.retain(|_| summary.uncovered.is_empty() || !schedule.can_be_undone());
         total.uncovered.extend(summary.uncovered);
         for mut event in found {
             if Some(total.lines) == request.limit {

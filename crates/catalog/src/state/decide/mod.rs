@@ -262,6 +262,11 @@ impl<'a> Draft<'a> {
             &Command::ReviseAlertBatch { position, replaces, ref meta } => {
                 return self.revise_alert_batch(position, replaces, meta);
             }
+            Command::NoteArrivals(arrivals) => {
+                let is_wanted = self.snapshot.registers(crate::SCHEDULED_RULES).next().is_some();
+                is_wanted
+                    .then(|| Change::PutRow((crate::Arrival::key(self.seq), Some(codec::encode(arrivals)))))
+            }
             Command::NoteAlertTraces(places) => {
                 for (batch, place) in places {
                     self.write(Table::AlertTraces.object_key(*batch), Some(place.clone().into()));

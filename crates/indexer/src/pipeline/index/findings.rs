@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
 use spoor_alerts::Claim;
+use spoor_catalog::LineTimes;
 use spoor_model::{FileRef, TimeRange};
 use spoor_records::{Forms, RawRecord, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -21,6 +22,9 @@ pub(crate) struct Findings {
     pub expiring: TimeRange,
     /// Of those that name no zone.
     pub unzoned: TimeRange,
+    /// Of those that are new and live. A part that another node has read is of a new file, so all its records count.
+    #[serde(skip, default = "LineTimes::all")]
+    pub arrived: LineTimes,
     pub asides: u64,
     pub bytes_left_out: u64,
     pub sum: RecordSum,
@@ -47,6 +51,7 @@ impl Default for Findings {
             expiring: TimeRange::EMPTY,
             unzoned: TimeRange::EMPTY,
             forms: Forms::default(),
+            arrived: LineTimes::default(),
             asides: 0,
             bytes_left_out: 0,
             sum: RecordSum::default(),
@@ -76,6 +81,7 @@ impl Findings {
         self.stated = self.stated.hull(more.stated);
         self.expiring = self.expiring.hull(more.expiring);
         self.unzoned = self.unzoned.hull(more.unzoned);
+        more.arrived.ranges().for_each(|time| self.arrived.add(time));
         self.forms.0 |= more.forms.0;
         self.asides += more.asides;
         self.bytes_left_out += more.bytes_left_out;

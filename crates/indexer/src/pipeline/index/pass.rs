@@ -130,6 +130,9 @@ impl Pass {
             }
             times.push(time);
             prints.extend(needs_prints.then(|| Print::of(&record, raw.bytes, file)));
+            if !is_old && end > past.historical_bytes {
+                findings.arrived.add(TimeRange::at(time));
+            }
             let is_judged = !is_old || past.reviews(|| cut_of(record.format(), end, raw.bytes.len()));
             let Some(detector) = detector.as_mut().filter(|_| is_judged) else { continue };
             let line = Line {

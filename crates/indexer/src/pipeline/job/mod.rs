@@ -1,5 +1,6 @@
 //! One lease from start to commit.
 
+mod arrivals;
 mod keep_reading;
 mod log_name;
 mod published;
@@ -22,6 +23,7 @@ use spoor_rules::RuleSet;
 use spoor_store::ReadError;
 use tokio::time::Instant;
 
+use self::arrivals::Arrivals;
 use self::log_name::{log_name_for_ids, origin_after_restore};
 use self::published::{duplicate, failed, indexed};
 use crate::exclusions::divisions;
@@ -509,7 +511,7 @@ impl Job {
         let of_file =
             |(file, result): (&Admitted, &FileResult)| (file.item.source.id, result.findings.unzoned);
         unzoned::note(&self.node, self.to_read.iter().zip(&results.files).map(of_file).collect()).await?;
-        let mut files = Vec::new();
+        let (mut files, mut arrivals) = (Vec::new(), Arrivals::default());
         for (admitted, result) in std::mem::take(&mut self.to_read).into_iter().zip(results.files) {
             match result.read.clone() {
                 Err(fault) => {
@@ -520,6 +522,7 @@ impl Job {
                     }
                 }
                 Ok(summary) => {
+                    arrivals.add(&admitted.item, &result.findings.arrived, result.time);
                     let alerts = uploaded.alerts_of.remove(&admitted.item.file.id).unwrap_or_default();
                     files.push((
                         admitted.position,
@@ -539,7 +542,11 @@ impl Job {
             // Best effort, since the source's next file tells the same.
             async move { rules.note_recognised(source, &kinds).await.ok() }
         };
-        tokio::join!(self.publish(files, uploaded), join_all(results.recognised.into_iter().map(note))).0
+        tokio::join!(
+            self.publish(files, uploaded, arrivals),
+            join_all(results.recognised.into_iter().map(note))
+        )
+        .0
     }
 
     /// True if some must wait for an older one that could not be fetched, so that what was read is of no use.
@@ -640,6 +647,7 @@ impl Job {
         &mut self,
         indexed: Vec<(usize, PublishedFile)>,
         uploaded: Uploaded,
+        arrivals: Arrivals,
     ) -> Result<(), Outcome> {
         let Uploaded { mut segments, mut alerts, mut numbering, .. } = uploaded;
         let totals = crate::Totals {
@@ -673,10 +681,13 @@ impl Job {
             let takes = rests.await.map_err(trouble)?;
             file.log.iter_mut().for_each(|log| log.takes.extend(takes.clone()));
         }
+        let arrivals = arrivals.into_command(self.node.catalog.format());
         let verdict = loop {
             let command =
                 Command::Publish { files: files.clone(), segments: segments.clone(), alerts: alerts.clone() };
-            let catalog = self.node.catalog.publishing_with(numbering.as_ref().and_then(Numbering::command));
+            let riders = numbering.as_ref().and_then(Numbering::command).into_iter().chain(arrivals.clone());
+            let catalog =
+                self.node.catalog.publishing_with(riders.reduce(|a, b| Command::Together(vec![a, b])));
             match ((self.node.config.publish)(catalog, command).await, &mut numbering) {
                 (Err(CommitError::Refused(Refusal::AlertedMeanwhile)), Some(numbering)) => {
                     let replaced = numbering.catch_up().await.map_err(trouble)?;
