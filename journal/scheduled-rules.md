@@ -51,6 +51,6 @@ The waits follow the machine's load more than the rules, so they show only that 
 
 ## What is left
 
-- One failed file holds back every rule that searches its source, for all periods whose windows reach into the 26 hours after it landed. The status names it, but the alerts wait for a person.
+- [Late lines and partial answers](late-lines.md) have since changed when a period is judged, and how often.
 - A window of a day at a schedule of five minutes reads each line 288 times, unless summaries or the index answer. Keeping each slice's partial aggregate would save that, and would have to notice every late file.
 - Erasing a line does not reach these alerts.
