@@ -4,6 +4,7 @@
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
 
 mod appendix;
+mod flood;
 mod listed;
 mod numbering;
 mod period;

@@ -71,6 +71,10 @@ impl RuleProgress {
         self.owed.last_before(schedule, time)
     }
 
+    pub fn owes(&self, schedule: &Schedule, end: Timestamp) -> bool {
+        self.owed_before(schedule, TimeRange::at(end).to) == Some(end)
+    }
+
     pub fn first_owed(&self, schedule: &Schedule) -> Option<Timestamp> {
         self.owed.first_after(schedule, Timestamp::MIN)
     }
@@ -97,7 +101,7 @@ impl RuleProgress {
         self.reason = reason[..reason.floor_char_boundary(REASON_BYTES_MAX)].to_owned();
         if end > self.tried_through {
             self.owed.add(std::mem::replace(&mut self.tried_through, end), end);
-        } else if self.owed_before(schedule, TimeRange::at(end).to) != Some(end) {
+        } else if !self.owes(schedule, end) {
             self.owed.add(schedule.end_before(end), end);
         }
         self.given_up += self.owed.cut_to(schedule, STRETCHES_MAX);

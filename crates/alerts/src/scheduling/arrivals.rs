@@ -43,7 +43,7 @@ impl ArrivalCursor {
     }
 
     pub fn store(&self) -> RegisterUpdate {
-        Arrival::mark_read(self.through, self.version)
+        RegisterUpdate::mark_arrivals_read(self.through, self.version)
     }
 
     pub fn note_stored(&mut self, version: Seq) {

@@ -203,14 +203,13 @@ impl Track {
         }
     }
 
+    /// A period that is owed has had no verdict under any schedule, so no other's alerts stand for its own.
     fn ends_alike(&self, schedule: &Schedule, end: Timestamp) -> Option<TimeRange> {
-        Some(
-            self.progress
-                .rejudging
-                .0
-                .as_ref()?
-                .ends_alike(TimeRange { from: end.minus(schedule.window), to: end }),
-        )
+        let (rejudging, from) = (self.progress.rejudging.0.as_ref()?, end.minus(schedule.window));
+        Some(match self.progress.owes(schedule, end) {
+            true => TimeRange::at(end),
+            false => rejudging.ends_alike(TimeRange { from, to: end }),
+        })
     }
 
     /// Begins the search of the next period.

@@ -296,7 +296,8 @@ async fn a_scheduled_rule_needs_the_sixth_format() {
 
 #[tokio::test(start_paused = true)]
 async fn a_list_stays_while_a_scheduled_rule_names_it() {
-    let node = start(&Cluster::new(6), "a", &Index::new(|_, _, _| Ok(Vec::new()))).await;
+    let cluster = Cluster::new(6);
+    let node = start(&cluster, "a", &Index::new(|_, _, _| Ok(Vec::new()))).await;
     let (lists, feed) =
         (node.alerts.rules().lists(), spoor_lists::Update { name: "feed".into(), ..Default::default() });
     lists.update(&feed, std::io::Cursor::new("10.0.0.1")).await.unwrap();

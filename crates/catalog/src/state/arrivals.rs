@@ -8,13 +8,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_model::{Seq, SourceId, TimeRange};
 
+use super::Snapshot;
 use super::rows::{Key, Table};
-use super::{RegisterUpdate, Snapshot};
 use crate::codec;
 
 /// Each enabled scheduled rule has a register under this. While there is none, no arrival is kept.
 pub const SCHEDULED_RULES: &str = "scheduled-rules/";
-const READ_THROUGH: &str = "arrivals-read";
+pub(super) const READ_THROUGH: &str = "arrivals-read";
 
 /// Of one commit and source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,11 +62,6 @@ impl LineTimes {
 }
 
 impl Arrival {
-    /// Lets those up to this commit be forgotten. `expected` is the version that [`Snapshot::arrivals_read`] gave.
-    pub fn mark_read(through: Seq, expected: Option<Seq>) -> RegisterUpdate {
-        RegisterUpdate::set(READ_THROUGH, expected, codec::encode(&through))
-    }
-
     pub(crate) fn key(commit: Seq) -> Key {
         [&[Table::Arrivals as u8], &commit.to_be_bytes()[..]].concat().into()
     }

@@ -328,6 +328,11 @@ impl RegisterUpdate {
         Self { name: name.into(), expected, change }
     }
 
+    /// Lets the arrivals up to this commit be forgotten.
+    pub fn mark_arrivals_read(through: Seq, expected: Option<Seq>) -> Self {
+        Self::set(super::arrivals::READ_THROUGH, expected, crate::codec::encode(&through))
+    }
+
     pub fn delete(name: impl Into<String>, expected: Seq) -> Self {
         Self { name: name.into(), expected: Some(expected), change: RegisterChange::Delete }
     }
