@@ -4,7 +4,7 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use spoor_alerts::{Found, HistoryGap, HistorySearch, HistorySearcher};
 use spoor_model::{GapKind, TimeRange, Timestamp};
-use spoor_search::{Event, SearchError, SearchRequest, Searcher, Uncovered};
+use spoor_search::{Event, GapCode, SearchError, SearchRequest, Searcher, Uncovered};
 
 const PRINCIPAL: &str = "(first sightings)";
 
@@ -39,21 +39,22 @@ impl HistorySearcher for HistorySearches {
             snapshot: Some(snapshot),
             ..self.asker.clone()
         };
-        let whole = move |kind, reason| Found::Gap(HistoryGap { kind, source: String::new(), time, reason });
+        let whole = move |kind, reason| HistoryGap { kind, source: String::new(), time, reason };
+        let failure = move |reason| Found::Gap(whole(GapKind::Passing, reason));
         let mut has_ended = false;
         let convert = move |event| match event {
             _ if has_ended => Vec::new(),
             Event::Row { values } => vec![match serde_json::from_value(values.into()) {
                 Ok(row) => Found::Row(row),
-                Err(error) => whole(GapKind::Passing, error.to_string()),
+                Err(error) => failure(error.to_string()),
             }],
             Event::Summary(summary) => {
                 has_ended = true;
-                summary.uncovered.into_iter().filter_map(gap_of).map(Found::Gap).collect()
+                summary.uncovered.into_iter().filter_map(gap_of).collect()
             }
             Event::Error { error } => {
                 has_ended = true;
-                vec![whole(GapKind::Passing, error)]
+                vec![failure(error)]
             }
             _ => Vec::new(),
         };
@@ -62,11 +63,11 @@ impl HistorySearcher for HistorySearches {
             let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);
             let refusal = match searcher.search(request).await {
                 Ok(events) => return events.chain(cut_short).map(convert).flat_map(stream::iter).boxed(),
-                Err(SearchError::OverLimit(_)) => whole(
+                Err(SearchError::OverLimit(_)) => Found::OverLimit(whole(
                     GapKind::Lasting,
                     "the search for earlier lines would pass the scan limit".to_owned(),
-                ),
-                Err(error) => whole(GapKind::Passing, error.to_string()),
+                )),
+                Err(error) => failure(error.to_string()),
             };
             stream::iter([refusal]).boxed()
         };
@@ -74,6 +75,7 @@ impl HistorySearcher for HistorySearches {
     }
 }
 
-fn gap_of(Uncovered { source, from, to, code, reason, .. }: Uncovered) -> Option<HistoryGap> {
-    Some(HistoryGap { kind: code.kind()?, source, time: TimeRange { from, to }, reason })
+fn gap_of(Uncovered { source, from, to, code, reason, .. }: Uncovered) -> Option<Found> {
+    let gap = HistoryGap { kind: code.kind()?, source, time: TimeRange { from, to }, reason };
+    Some(if code == GapCode::ScanLimit { Found::OverLimit(gap) } else { Found::Gap(gap) })
 }

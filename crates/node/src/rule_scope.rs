@@ -1,9 +1,13 @@
 //! What a caller may know of the saved rules. To a limited token, a rule that names another source does not exist.
 
-use spoor_alerts::RuleBook;
+use std::collections::BTreeSet;
+
+use spoor_alerts::{AlertsError, RuleBook};
 use spoor_rules::{EXCEPTION_PREFIX, Rule, RuleSet};
 
 use crate::access::{AUDIT_SOURCE, Caller, Role};
+use crate::error::ApiError;
+use crate::state::Node;
 
 pub(crate) fn visible<'a>(rules: &'a RuleSet, caller: &Caller, id: &str) -> Option<&'a Rule> {
     let may_read = |source: &str| caller.sources.is_none() || caller.may_read(source);
@@ -33,15 +37,37 @@ pub(crate) fn book_for(book: &RuleBook, caller: &Caller) -> RuleBook {
     if caller.role == Role::Admin { book.clone() } else { book.guarded(keep_off_audit_log) }
 }
 
+/// A list decides the alerts of the rules that name it, as their filters do.
+pub(crate) async fn check_list_change(node: &Node, caller: &Caller, list: &str) -> Result<(), ApiError> {
+    if caller.role == Role::Admin {
+        return Ok(());
+    }
+    let rules = node.alerts.rules().as_written(&*node.catalog.confirmed(caller).await?).await?;
+    let refusal = bearing_on_audit_log(&rules, |rule| rule.lists().iter().any(|(name, _)| name == list));
+    refusal.map_or(Ok(()), |reason| Err(AlertsError::Forbidden(reason).into()))
+}
+
+/// Rules that seem lost may only be unreadable for now, and nothing tells which of them read the audit log.
+pub(crate) fn check_replacing_lost(caller: &Caller) -> Result<(), ApiError> {
+    match caller.role {
+        Role::Admin => Ok(()),
+        _ => Err(AlertsError::Forbidden("replacing lost rules needs the admin role".to_owned()).into()),
+    }
+}
+
 /// Forbids a change that may bear on the alerts of a rule that reads the audit log, before or after it.
-fn keep_off_audit_log(before: &RuleSet, after: &RuleSet) -> Option<String> {
-    let id = [(before, after), (after, before)].into_iter().find_map(|(rules, other)| {
-        let differs = |rule: &&Rule| {
-            other.get(&rule.info().id).is_none_or(|it| it.info().version != rule.info().version)
-        };
-        let changed = Vec::from_iter(rules.rules().iter().filter(differs).cloned());
-        let reads_audit = |rule| rules.names_other_source(rule, &|source| source != AUDIT_SOURCE);
-        rules.decided_by(&changed).into_iter().find(|id| rules.get(id).is_some_and(reads_audit))
-    })?;
+fn keep_off_audit_log(before: &RuleSet, after: &RuleSet, adopted: &BTreeSet<&String>) -> Option<String> {
+    [(before, after), (after, before)].into_iter().find_map(|(rules, other)| {
+        bearing_on_audit_log(rules, |rule| {
+            let (id, version) = (&rule.info().id, rule.info().version);
+            adopted.contains(id) || other.get(id).is_none_or(|it| it.info().version != version)
+        })
+    })
+}
+
+fn bearing_on_audit_log(rules: &RuleSet, is_changed: impl Fn(&Rule) -> bool) -> Option<String> {
+    let changed = Vec::from_iter(rules.rules().iter().filter(|rule| is_changed(rule)).cloned());
+    let reads_audit = |rule| rules.names_other_source(rule, &|source| source != AUDIT_SOURCE);
+    let id = rules.decided_by(&changed).into_iter().find(|id| rules.get(id).is_some_and(reads_audit))?;
     Some(format!("this bears on `{id}`, which reads the audit log, so it needs the admin role"))
 }

@@ -218,7 +218,10 @@ impl Linked {
                 );
             }
             let is_alike = |at: usize| is_part_of(filter.logsource(), self.rules[at].logsource());
-            targets.extend(matching.iter().copied().filter(|&at| is_alike(at)));
+            // Any author may write such a filter, and Spoor's own logs watch the authors.
+            let reads_own_logs =
+                |at: usize| self.rules[at].sources().iter().any(|name| name.starts_with('_'));
+            targets.extend(matching.iter().copied().filter(|&at| is_alike(at) && !reads_own_logs(at)));
         }
         targets.iter().for_each(|&target| self.links[target].filters.push(index));
         self.links[index].inputs = targets;

@@ -222,6 +222,21 @@ impl Trial {
     }
 }
 
+impl Rule {
+    /// Whether it matches this line of the source, and goes on doing so under the filter. False too for a line that
+    /// cannot be read by itself, such as a table's row.
+    pub fn matches_in_spite_of(&self, filter: Self, source: &Source, line: &str) -> bool {
+        let (rules, mut matches) = (RuleSet::compile([self.switched_on(), filter]), false);
+        let (mut detector, mut parser) = (Detector::new(&rules, source), Parser::default());
+        let file = spoor_records::loose_file("line", Timestamp::default());
+        let read = read_file(line.as_bytes(), file, &source.settings.read, ReadOptions::default(), |block| {
+            block.records().for_each(|raw| detector.detect(&parser.parse(block, raw), |_| matches = true));
+            ControlFlow::Continue(())
+        });
+        read.is_ok() && matches
+    }
+}
+
 impl RuleSet {
     /// The search that finds exactly the records of this source that the rule matches live, routing, field
     /// names and filters included. For a counting rule, the records that it counts; for a filter, those that

@@ -157,6 +157,15 @@ impl Edition {
         self.with_lists.extend((!rule.lists_to_bind().is_empty()).then(|| id.clone()));
     }
 
+    /// The IDs of the rules that have gained an origin, or changed it.
+    pub fn adopted_since(&self, earlier: &Self) -> BTreeSet<&String> {
+        self.origins
+            .iter()
+            .filter(|(id, origin)| earlier.origins.get(*id) != Some(origin))
+            .map(|(id, _)| id)
+            .collect()
+    }
+
     /// False if there is no such rule. Compile afterwards.
     pub fn take_out(&mut self, id: &str) -> bool {
         self.retire_text(id);

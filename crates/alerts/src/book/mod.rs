@@ -141,8 +141,9 @@ pub struct Saving {
 #[derive(Clone)]
 pub struct RuleBook(Arc<Shared>, Option<Guard>);
 
-/// Sees the rules before and after a change that is about to be committed, and may say why it is forbidden.
-pub type Guard = fn(before: &RuleSet, after: &RuleSet) -> Option<String>;
+/// Sees the rules before and after a change that is about to be committed, and may say why it is forbidden. `adopted`
+/// has the IDs of those that get another origin.
+pub type Guard = fn(before: &RuleSet, after: &RuleSet, adopted: &BTreeSet<&String>) -> Option<String>;
 
 /// Up to where nobody needs the earlier rules any more.
 type CountedThrough = fn(&Snapshot) -> SavePlace;
@@ -330,7 +331,10 @@ impl RuleBook {
             let (guard, before) = (self.1, edition.clone());
             let guarded_change = move || {
                 let (next, answer) = change(&edition)?;
-                match guard.zip(next.as_ref()).and_then(|(guard, next)| guard(&edition.set, &next.set)) {
+                match guard
+                    .zip(next.as_ref())
+                    .and_then(|(guard, next)| guard(&edition.set, &next.set, &next.adopted_since(&edition)))
+                {
                     Some(reason) => Err(AlertsError::Forbidden(reason)),
                     None => Ok((next, answer)),
                 }

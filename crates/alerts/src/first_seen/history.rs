@@ -36,6 +36,8 @@ pub enum Found {
     Row(SearchedRow),
     /// Neither the limit nor expired lines are one.
     Gap(HistoryGap),
+    /// A gap that a search for fewer combinations may not have.
+    OverLimit(HistoryGap),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -62,6 +64,15 @@ pub struct RuleHistory<'a> {
     pub filters: BTreeMap<SourceId, Expr>,
 }
 
+struct Answer {
+    /// For each candidate that was asked for.
+    are_known: Vec<bool>,
+    /// It met its limit of rows.
+    is_cut: bool,
+    is_over_limit: bool,
+    gaps: Vec<HistoryGap>,
+}
+
 impl HistoryGap {
     pub fn describe(&self) -> String {
         if self.source.is_empty() { self.reason.clone() } else { format!("{}: {}", self.source, self.reason) }
@@ -76,39 +87,43 @@ impl RuleHistory<'_> {
         stream::iter(searches).buffered(SEARCHES_AT_ONCE).concat().await
     }
 
-    /// The commonest combinations fill a search's limit, so it is repeated without those that it has settled.
+    /// The commonest combinations fill a search's limit, so it is repeated without those that it has settled. One that
+    /// meets the scan limit is halved, so that only the costly combinations stay in doubt.
     async fn settle(&self, candidates: &[&Candidate]) -> Vec<Seen> {
         let mut answers = vec![Seen::Never; candidates.len()];
         let is_open = |at: &usize| !self.filters.is_empty() && !candidates[*at].reach.is_empty();
         let (mut open, mut spare_lines) =
             (Vec::from_iter((0..candidates.len()).filter(is_open)), CANDIDATES_PER_SEARCH as u64);
-        while !open.is_empty() {
-            let asked = Vec::from_iter(open.iter().map(|&at| candidates[at]));
+        let mut halves = Vec::new();
+        while let Some(some) =
+            Some(std::mem::take(&mut open)).filter(|it| !it.is_empty()).or_else(|| halves.pop())
+        {
+            let asked = Vec::from_iter(some.iter().map(|&at| candidates[at]));
             let limit = asked.iter().map(|it| it.unjudged()).sum::<u64>().saturating_add(spare_lines);
-            let (are_known, is_cut, gaps) = self.search(&asked, limit).await;
-            let mut still_open = Vec::new();
-            for (at, is_known) in open.drain(..).zip(are_known) {
+            let Answer { are_known, is_cut, is_over_limit, gaps } = self.search(&asked, limit).await;
+            let must_halve = is_over_limit && some.len() > 1;
+            for (at, is_known) in some.into_iter().zip(are_known) {
                 let own = gaps.iter().filter(|gap| gap.time.overlaps(candidates[at].reach));
                 answers[at] = match own.max_by_key(|gap| gap.kind) {
                     Some(gap) if gap.kind == GapKind::Moving => Seen::Unknown(gap.clone()),
                     _ if is_known => Seen::Before,
-                    _ if is_cut => {
-                        still_open.push(at);
+                    _ if is_cut || must_halve => {
+                        open.push(at);
                         continue;
                     }
                     gap => gap.cloned().map_or(Seen::Never, Seen::Unknown),
                 };
             }
-            if 4 * still_open.len() > 3 * asked.len() {
+            if must_halve && open.len() > 1 {
+                halves.push(open.split_off(open.len() / 2));
+            } else if 4 * open.len() > 3 * asked.len() {
                 spare_lines = spare_lines.saturating_mul(4);
             }
-            open = still_open;
         }
         answers
     }
 
-    /// Which of them it shows to be known, whether it met its limit, and its gaps.
-    async fn search(&self, asked: &[&Candidate], limit: u64) -> (Vec<bool>, bool, Vec<HistoryGap>) {
+    async fn search(&self, asked: &[&Candidate], limit: u64) -> Answer {
         let mut by_key = HashMap::<_, Vec<usize>>::default();
         asked.iter().enumerate().for_each(|(at, it)| by_key.entry(it.combination.key).or_default().push(at));
         let mut answer = self.searcher.search(HistorySearch {
@@ -120,11 +135,12 @@ impl RuleHistory<'_> {
             limit,
         });
         let (mut found, mut are_known) = (vec![0; asked.len()], vec![false; asked.len()]);
-        let (mut rows, mut gaps) = (0, Vec::new());
+        let (mut rows, mut gaps, mut is_over_limit) = (0, Vec::new(), false);
         while let Some(item) = answer.next().await {
+            is_over_limit |= matches!(item, Found::OverLimit(_));
             let row = match item {
                 Found::Row(row) => row,
-                Found::Gap(gap) => {
+                Found::Gap(gap) | Found::OverLimit(gap) => {
                     gaps.push(gap);
                     continue;
                 }
@@ -136,6 +152,6 @@ impl RuleHistory<'_> {
                 are_known[at] |= asked[at].is_known_by(found[at], &row.raw);
             }
         }
-        (are_known, rows >= limit, gaps)
+        Answer { are_known, is_cut: rows >= limit, is_over_limit, gaps }
     }
 }

@@ -7,8 +7,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use spoor_alerts::{AlertFilter, DestinationKind, Found, HistoryGap, HistorySearch, HistorySearcher};
-use spoor_model::GapKind;
-use spoor_model::{ObjectId, ObjectKind, Timestamp};
+use spoor_model::{GapKind, ObjectId, ObjectKind, Timestamp};
 
 use crate::fixture::{Cluster, Node, seconds};
 
@@ -33,6 +32,16 @@ impl HistorySearcher for Index {
         }
         let (rows, sought) = (self.rows.clone(), search.conditions[0].to_string());
         let sought = foldhash::HashSet::from_iter(sought.split('"').map(String::from));
+        if sought.contains("costly") {
+            let (kind, reason) = (GapKind::Lasting, "over the scan limit".into());
+            return stream::iter([Found::OverLimit(HistoryGap {
+                kind,
+                source: String::new(),
+                time: search.time,
+                reason,
+            })])
+            .boxed();
+        }
         let answer = async move {
             let rows = rows.lock().await;
             let saved =
@@ -190,4 +199,15 @@ async fn damaged_matches_hide_no_first_sighting_in_silence() {
     node.alerts.start_first_seen(Arc::new(index.clone()));
     seconds(60.0).await;
     assert_eq!(sightings(&node).await, ["ann 1?", "Evidence lost: 2 matches?"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_that_is_too_costly_to_look_for_leaves_no_other_in_doubt() {
+    let (cluster, index) = (Cluster::new(1), Index::default());
+    let node = index.node(&cluster, "a").await;
+    index.land(&node, "old", &[("ann", 0), ("bob", 0), ("cy", 0)]).await;
+    node.add_rules([RULE.to_owned()]).await;
+    index.land(&node, "a", &[("ann", 11), ("costly", 12), ("bob", 13), ("new", 14), ("cy", 15)]).await;
+    seconds(10.0).await;
+    assert_eq!(sightings(&node).await, ["costly 12?", "new 14"]);
 }

@@ -195,3 +195,22 @@ async fn an_exception_excuses_no_line_that_has_another_value_too() {
         others.map(line)
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_exception_that_would_not_excuse_its_own_line_is_refused() {
+    let user = User::new().await;
+    let logsource = "logsource: {product: windows, category: process_creation}";
+    user.add_rules(&format!(
+        "id: r\n{logsource}\ndetection: {{it: {{Image|endswith: whoami.exe}}, condition: it}}"
+    ))
+    .await;
+    let event = serde_json::json!({
+        "Channel": "Security", "EventID": 4688, "SubjectUserName": "agent",
+        "ProcessId": "0x4d0", "NewProcessId": "0x900", "NewProcessName": "whoami.exe",
+    });
+    user.land("a.json", format!("{event}\n")).await;
+    let id = user.alerts("r", 1).await[0]["id"].as_str().unwrap().to_owned();
+    let refusal = user.why_refused(&["alerts", "except", &id, "--field=ProcessId", "--expires=1d"]).await;
+    assert!(refusal.contains("own line"), "{refusal}");
+    user.ok(&["alerts", "except", &id, "--field=SubjectUserName", "--expires=1d"]).await;
+}

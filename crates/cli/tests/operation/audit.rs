@@ -121,6 +121,34 @@ async fn only_an_administrator_changes_what_rules_make_of_the_audit_log() {
     }
     assert_eq!(status("DELETE /api/v1/rules/watch", Value::Null).await, 403);
     assert_eq!(status("DELETE /api/v1/rules/plain", Value::Null).await, 200);
+    let replacing = json!({ "files": [{ "text": "id: mine\nquery: x" }], "replace_lost": true });
+    assert_eq!(status("POST /api/v1/rules", replacing).await, 403);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_author_changes_neither_the_lists_nor_the_origin_of_a_rule_on_the_audit_log() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let [list, rules] = ["staff.csv", "rules"].map(|it| scratch.path().join(it).display().to_string());
+    std::fs::write(&list, "user,team\nada,ops\n").unwrap();
+    std::fs::create_dir(&rules).unwrap();
+    std::fs::write(
+        format!("{rules}/a.yml"),
+        "id: watch\nsources: [_audit]\nquery: NOT user in list(staff)\n",
+    )
+    .unwrap();
+    cluster.run(&["list", "add", "staff", &list]).await.unwrap();
+    cluster.run(&["rule", "sync", &rules, "--origin=security"]).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let author = create_token(&cluster, &["mal", "--role=author", "--token", &admin]).await;
+    cluster.run(&["list", "add", "hers", &list, "--token", &author]).await.unwrap();
+    for change in
+        [["list", "add", "staff", &list, "--append"], ["rule", "sync", &rules, "--origin=hers", "--adopt"]]
+    {
+        let refusal = cluster.run(&[&change[..], &["--token", &author]].concat()).await.unwrap_err();
+        assert!(format!("{refusal:#}").contains("needs the admin role"), "{refusal:#}");
+        cluster.run(&[&change[..], &["--token", &admin]].concat()).await.unwrap();
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -9,7 +9,7 @@ use futures::StreamExt;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 use spoor_alerts::{ListedAlert, RuleFile, SaveOutcome};
-use spoor_rules::EXCEPTION_PREFIX;
+use spoor_rules::{EXCEPTION_PREFIX, Rule};
 use spoor_search::{ContextRequest, Event};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -49,7 +49,8 @@ pub(super) async fn add(
     if alert.period.is_some() {
         return Err(ApiError::invalid("a scheduled rule takes no exception; add a `where` to its query"));
     }
-    let rules = node.alerts.rules().as_written(&*node.catalog.confirmed(&caller).await?).await?;
+    let snapshot = node.catalog.confirmed(&caller).await?;
+    let rules = node.alerts.rules().for_snapshot(&snapshot).await?;
     let rule = rules.get(&alert.rule);
     if rule.is_none() && alert.indicator.is_none() {
         return Err(ApiError::no_such("rule", &alert.rule));
@@ -76,6 +77,19 @@ pub(super) async fn add(
         json!(alert.rule),
         json!(values),
     );
+    if let (Some(rule), Ok(filter)) = (rule.cloned(), Rule::restore(&text, 1)) {
+        let (source, line) =
+            (caller.source_named(&snapshot, &alert.source)?.source.clone(), alert.raw.clone());
+        // For a line that is dated past its end, an exception says nothing.
+        let is_in_time = filter.expires().is_none_or(|end| alert.time < end);
+        let still_alerts = move || is_in_time && rule.matches_in_spite_of(filter, &source, &line);
+        if node.searcher.work_on_rules(&caller.name, still_alerts).await? {
+            return Err(ApiError::invalid(
+                "this exception would not excuse the alert's own line, since the rule takes one of these names for \
+                 another field, or the value is there only once decoded. Choose other fields, or write the filter yourself",
+            ));
+        }
+    }
     let replaced_end = rules.get(&id).and_then(|earlier| earlier.expires());
     // The values are the alert's, and nothing could erase them from the audit log.
     let details =

@@ -138,6 +138,7 @@ pub(super) async fn add(
     feed: Body,
 ) -> Reply<Json<Added>> {
     caller.require_list_changes()?;
+    crate::rule_scope::check_list_change(&node, &caller, &name).await?;
     check_name("list", &name)?;
     node.catalog.require_sixth_format("a list")?;
     let update = Update {
@@ -173,6 +174,7 @@ pub(super) async fn remove(
     Path(name): Path<String>,
 ) -> Reply<Json<Value>> {
     caller.require_list_changes()?;
+    crate::rule_scope::check_list_change(&node, &caller, &name).await?;
     let change = Change::record(&node, &caller, "list.remove", json!({ "name": name })).await?;
     change
         .make(node.alerts.rules().lists().remove(&name), |list| json!({ "entries": list.entries() }))
@@ -187,6 +189,7 @@ pub(super) async fn remove_entry(
     Input(Removal { entry }): Input<Removal>,
 ) -> Reply<Json<Value>> {
     caller.require_list_changes()?;
+    crate::rule_scope::check_list_change(&node, &caller, &name).await?;
     let change =
         Change::record(&node, &caller, "list.remove_entry", json!({ "name": name, "entry": entry })).await?;
     let outcome = |(list, removed): &(List, u64)| json!({ "entries": list.entries(), "removed": removed });

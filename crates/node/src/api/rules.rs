@@ -114,6 +114,9 @@ pub(super) async fn add(
 ) -> Reply {
     caller.require_rule_changes()?;
     let NewRules { files, remove, replace, versions, replace_lost } = new;
+    if replace_lost {
+        rule_scope::check_replacing_lost(&caller)?;
+    }
     // Once the rules are saved it is too late to refuse, and the answer may never be read.
     let mut memory = node.searcher.reserve(&caller.name);
     memory.hold(SavedRule::most_bytes_in_brief(&files)).map_err(|_| {

@@ -1,6 +1,6 @@
 //! What a rule remembers of its [spellings](super::spellings): the bursts that have alerted, and how far joining has come.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use spoor_model::{ObjectId, Timestamp};
@@ -55,4 +55,6 @@ pub struct Spellings {
     /// The findings of joint groups in this round, and those of the others, for which they wait.
     pub(super) waiting: Vec<(Vec<String>, Finding)>,
     pub(super) of_own_groups: Bursts,
+    /// Those again, for each reading apart.
+    pub(super) by_reading: BTreeMap<String, Bursts>,
 }

@@ -94,7 +94,7 @@ impl Correlator {
         if readings.is_none() && state.basis.last_reading == Reading::default() && !is_joined {
             state.groups.push(group, events);
         } else {
-            let (events, joins) = (events.collect(), may_join && !is_repeat);
+            let (events, joins) = (events.collect(), may_join && (!is_repeat || counting.is_joint(&group)));
             state.add_under_readings(counting, Addition { key: group, readings, events, joins });
         }
         let grown = state.bytes() - before;

@@ -24,6 +24,11 @@ fn joint_copy(rule: &Counting, key: &[String], group: &Group) -> Option<(Vec<Str
     Some((rule.joint_key(key), copy))
 }
 
+/// The same for a spelling's group and its joint one.
+fn reading_of(rule: &Counting, key: &[String]) -> String {
+    rule.joint_key(key).pop().unwrap_or_default()
+}
+
 impl Correlator {
     /// For windows that have kept their spellings apart. A round must follow before they are stored or divided.
     pub fn look_for_spellings(&mut self, rules: &RuleSet) {
@@ -127,14 +132,20 @@ impl RuleState {
             if !finding.is_repeat {
                 self.note_burst(rule, key, burst);
                 self.spellings.of_own_groups.add(rule, key, burst);
+                self.spellings.by_reading.entry(reading_of(rule, key)).or_default().add(rule, key, burst);
             }
         }
         if is_last {
             let of_own_groups = std::mem::take(&mut self.spellings.of_own_groups);
-            for (key, finding) in std::mem::take(&mut self.spellings.waiting) {
+            let by_reading = std::mem::take(&mut self.spellings.by_reading);
+            for (key, mut finding) in std::mem::take(&mut self.spellings.waiting) {
                 let burst = Stretch::of(&finding, rule.span, is_silenced);
-                if !of_own_groups.mute(rule, &key, burst) {
+                finding.is_repeat = of_own_groups.mute(rule, &key, burst);
+                if !finding.is_repeat {
                     self.note_burst(rule, &key, burst);
+                }
+                // A mute holds back only the alert. Under its own reading, the rule's readers must hear of the burst once.
+                if !by_reading.get(&reading_of(rule, &key)).is_some_and(|it| it.mute(rule, &key, burst)) {
                     found.alerts.push((key, finding));
                 }
             }

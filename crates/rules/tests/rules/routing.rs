@@ -189,3 +189,12 @@ fn a_name_and_an_address_that_may_each_be_the_client_both_meet_rules_and_excuse_
         }
     }
 }
+
+#[test]
+fn a_filter_reaches_a_rule_on_the_audit_log_only_by_naming_it() {
+    for (rules, expected) in [("any", &["watch"][..]), ("[watch]", &[])] {
+        let filter = format!("id: f\nfilter: {{rules: {rules}, s: {{user: mal}}, condition: not s}}");
+        let set = crate::rule_set(&format!("id: watch\nsources: [_audit]\nquery: user=*\n---\n{filter}"));
+        assert_eq!(crate::matched_ids(&set, &crate::source("_audit"), r#"{"user":"mal"}"#), expected);
+    }
+}

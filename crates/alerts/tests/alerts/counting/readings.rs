@@ -159,3 +159,19 @@ async fn an_alert_names_every_source_of_the_findings_that_it_counts() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_that_another_reading_has_muted_still_reaches_a_correlation() {
+    let bursts = "id: burst\nwindow: 10s\nquery: 'a=true | count by user | where count = 3'\n---\n\
+        id: r\ncorrelation: {type: event_count, rules: [burst], group-by: [user], timespan: 10m, generate: true, \
+        condition: {gte: 2}}";
+    let mut rig = Rig::new(bursts).await;
+    let sent = |second, [outer, inner]: [&str; 2]| relayed(inner, second, 1).replace("relay", outer);
+    let first = [["ann", "ann"], ["ann", "ann"], ["ANN", "ann"]];
+    let second = [["ann", "x"], ["ann", "y"], ["ann", "z"]];
+    let lines = (0..).zip(first).chain((100..).zip(second)).map(|(second, users)| sent(second, users));
+    rig.land(&String::from_iter(lines)).await;
+    assert_eq!(rig.outcome().await, ["ann 2"]);
+    let of_bursts = spoor_alerts::AlertFilter { rule: Some("burst".into()), ..Default::default() };
+    assert_eq!(rig.node.list(of_bursts).await.len(), 2);
+}
