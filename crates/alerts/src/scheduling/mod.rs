@@ -242,9 +242,8 @@ impl<'a> Scheduler<'a> {
     async fn commit(&mut self) -> Result<()> {
         let (backend, stores_all) = (self.backend, Instant::now() >= self.store_at);
         let is_due = |track: &Track| track.has_news() || stores_all && !track.is_stored();
-        if !self.tracks.values().any(is_due)
-            && !(stores_all && self.arrivals.as_ref().is_some_and(|it| it.has_moved))
-        {
+        let is_cursor_due = stores_all && self.arrivals.as_ref().is_some_and(|it| it.has_moved);
+        if !is_cursor_due && !self.tracks.values().any(is_due) {
             return Ok(());
         }
         let due = self.tracks.iter_mut().filter(|(_, track)| is_due(track) || track.has_heeded_arrivals());
