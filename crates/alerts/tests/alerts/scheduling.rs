@@ -357,7 +357,7 @@ async fn each_group_of_a_period_alerts_once_however_late_its_lines_and_whoever_r
         let (cluster, mut random, lines) =
             (Cluster::new(seed), StdRng::seed_from_u64(seed), Lines::default());
         let index = index_of(&lines, 20);
-        let mut nodes = vec![start(&cluster, "a", &index).await, start(&cluster, "b", &index).await];
+        let mut nodes = [start(&cluster, "a", &index).await, start(&cluster, "b", &index).await];
         wait_until(&cluster, 101).await;
         nodes[0].add_rules([by_user("r", 10, ">= 1").replace("window: 10s", "window: 20s")]).await;
         for step in 0..60 {
