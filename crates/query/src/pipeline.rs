@@ -295,6 +295,12 @@ impl Pipeline {
             RowOperator::Aggregate(aggregate) => Some(aggregate),
             _ => None,
         });
+        let added = Vec::from_iter(self.steps().iter().flat_map(RowOperator::names));
+        let measured = Vec::from_iter(row.iter().filter(|(name, _)| !added.contains(&name.as_str())));
+        // With no measure left, what was computed from them must speak for them.
+        if measured.is_empty() && !row.values().all(|value| value.is_null() || *value == 0) {
+            return false;
+        }
         first.into_iter().chain(last).any(|Aggregate { by, measures }| {
             let is_empty = |(name, value): (&String, &Value)| {
                 measures.iter().find(|measure| measure.name == *name).is_some_and(|measure| {
@@ -304,7 +310,7 @@ impl Pipeline {
                     }
                 })
             };
-            by.is_empty() && row.iter().all(is_empty)
+            by.is_empty() && measured.iter().copied().all(is_empty)
         })
     }
 

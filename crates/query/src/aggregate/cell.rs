@@ -10,7 +10,7 @@ use spoor_records::{Kind, Record};
 
 use super::exact_json;
 use crate::compute::Value;
-use crate::text::Number;
+use crate::text::{Number, WideTime};
 use crate::{Input, LineContext};
 
 /// Ordered by value: numbers (numeric strings too), then times, then text, then lists, and null last.
@@ -45,6 +45,8 @@ pub(super) enum Scalar<'a> {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Rank<'a> {
     Number(Number, &'a [u8]),
+    /// A time before any [`Timestamp`], which is kept as text. One after them all is in order among the texts.
+    Early(WideTime, &'a [u8]),
     Time(Timestamp),
     Text(&'a [u8]),
     List(Vec<Rank<'a>>),
@@ -111,6 +113,15 @@ impl<'a> Scalar<'a> {
     fn rank(self) -> Rank<'a> {
         match (self, self.number()) {
             (Self::Text { bytes, .. }, Some(number)) => Rank::Number(number, bytes),
+            (
+                Self::Text {
+                    bytes: bytes @ [b'0', _, _, _, b'-', ..] | bytes @ [b'1', b'0'..=b'6', _, _, b'-', ..],
+                    ..
+                },
+                None,
+            ) if let Some(time) = WideTime::parse(bytes).filter(|it| it.narrow().is_none()) => {
+                Rank::Early(time, bytes)
+            }
             (Self::Text { bytes, .. }, None) => Rank::Text(bytes),
             (Self::Time(time), _) => Rank::Time(time),
         }

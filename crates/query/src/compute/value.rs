@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use spoor_model::Timestamp;
 use spoor_records::Kind;
 
-use crate::text::{Address, Number, fold_char, host_of_endpoint, parse_address};
+use crate::text::{Address, Number, WideTime, fold_char, host_of_endpoint, parse_address};
 
 /// A byte that is not UTF-8 stands in text as this private character plus its value, and is turned back on the way
 /// out. So `\S+` passes over it, and names in other encodings stay apart.
@@ -153,19 +153,26 @@ impl<'a> Value<'a> {
     }
 
     pub fn integer(&self) -> Option<i64> {
+        self.wide_integer()?.try_into().ok()
+    }
+
+    pub fn wide_integer(&self) -> Option<i128> {
         let (mantissa, exponent) = self.number()?.parts();
-        mantissa.checked_mul(10i128.checked_pow(exponent.try_into().ok()?)?)?.try_into().ok()
+        mantissa.checked_mul(10i128.checked_pow(exponent.try_into().ok()?)?)
     }
 
     /// Digits alone are a number, though `20260301` is a date in ISO 8601.
-    pub fn time(&self) -> Option<Timestamp> {
+    pub(crate) fn time(&self) -> Option<WideTime> {
         match self {
-            Self::Time(time) => Some(*time),
-            Self::Text(text) if self.number().is_none() => {
-                text.parse().ok().filter(|time| ![Timestamp::MIN, Timestamp::MAX].contains(time))
-            }
+            Self::Time(time) => Some((*time).into()),
+            Self::Text(text) if self.number().is_none() => WideTime::parse(text.as_bytes()),
             _ => None,
         }
+    }
+
+    /// A time that no [`Timestamp`] holds goes on as its text, which is a time too.
+    pub(crate) fn of_time(time: WideTime) -> Option<Self> {
+        time.narrow().map(Self::Time).or_else(|| time.text().map(Self::from))
     }
 
     pub fn address(&self) -> Option<Address> {

@@ -13,7 +13,7 @@ use super::InvalidRegex;
 use super::glob::Glob;
 use super::sets::{LiteralSet, NetworkSet, SharedLists};
 use crate::text::{
-    Mac, Number, any_address, dotted_end_of_mapped, find_macs, find_parted_hashes, fold_into,
+    Mac, Number, WideTime, any_address, dotted_end_of_mapped, find_macs, find_parted_hashes, fold_into,
     host_of_endpoint, may_end_word, may_start_word, parse_address, time_of_milliseconds, word_at,
 };
 use crate::{Comparison, Edge, Origin, Pattern, Spellings, Test, TimeUnit, Variation};
@@ -253,7 +253,9 @@ impl Check {
             Self::Compare(comparison, number) => {
                 Number::parse(text.trim_ascii()).is_some_and(|value| comparison.holds(value.cmp(number)))
             }
-            Self::Time(comparison, wanted) => time(text).is_some_and(|it| comparison.holds(it.cmp(wanted))),
+            Self::Time(comparison, wanted) => {
+                WideTime::parse(text).is_some_and(|it| comparison.holds(it.saturated().cmp(wanted)))
+            }
             Self::AsTime(checks) => passes_as_time(checks, subject, record),
             Self::Respelt(checks) => passes_respelt(checks, subject, record),
             Self::Varying(variation, checks) => passes_varying(*variation, checks, subject, record),
@@ -337,10 +339,6 @@ pub(crate) fn is_domain_at(text: &[u8], start: usize, end: usize, record: &Recor
     let name_goes_on = !may_end_word(text, end)
         || (matches!(text[end..], [b'.' | b'-' | b'_', ..]) && word_at(text, end + 1));
     !label_began_earlier && !name_goes_on
-}
-
-pub(super) fn time(text: &[u8]) -> Option<Timestamp> {
-    str::from_utf8(text).ok()?.parse().ok()
 }
 
 fn time_part(text: &[u8], unit: TimeUnit, record: &Record<'_>) -> Option<i64> {

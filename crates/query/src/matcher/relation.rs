@@ -4,8 +4,7 @@ use std::cmp::Ordering;
 
 use smallvec::SmallVec;
 
-use super::check::time;
-use crate::text::{Number, fold_into};
+use crate::text::{Number, WideTime, fold_into};
 use crate::{Comparison, Relation};
 
 /// With more values on the other side, trying every pair would take time by the square of their number.
@@ -88,7 +87,7 @@ fn relates(
 fn order(value: &[u8], other: &[u8]) -> Option<Ordering> {
     match (number(value), number(other)) {
         (Some(value), Some(other)) => Some(value.cmp(&other)),
-        (None, None) => Some(time(value)?.cmp(&time(other)?)),
+        (None, None) => Some(WideTime::parse(value)?.cmp(&WideTime::parse(other)?)),
         _ => None,
     }
 }
@@ -98,8 +97,8 @@ fn number(text: &[u8]) -> Option<Number> {
 }
 
 /// Digits alone are a number, though `20260301` is a date in ISO 8601.
-fn time_alone(text: &[u8]) -> Option<impl Ord + use<>> {
-    time(text).filter(|_| number(text).is_none())
+fn time_alone(text: &[u8]) -> Option<WideTime> {
+    WideTime::parse(text).filter(|_| number(text).is_none())
 }
 
 #[cfg(test)]

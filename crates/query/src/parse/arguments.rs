@@ -31,6 +31,17 @@ pub(super) fn check_call(definition: &Definition, arguments: &[Formula], span: R
     }
     for (at, argument) in arguments.iter().enumerate() {
         let takes = definition.argument(at, arguments.len());
+        if let (Takes::Format, "strptime", Formula::Text(format)) = (takes, name, argument)
+            && format.split("%%").any(|part| part.contains("%Z"))
+        {
+            return Err(ParseError::new(
+                span,
+                "`strptime` cannot read `%Z`, since zones share abbreviations",
+            )
+            .suggest(
+                "write the abbreviation itself, as in `%H:%M GMT`, and give the zone as a third argument",
+            ));
+        }
         if !fits(takes, argument, name, arguments) {
             return Err(ParseError::new(
                 span,

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use spoor_model::Timestamp;
-
 use super::arguments::{check_call, check_times, unknown_function};
 use super::columns::Columns;
 use super::cursor::Cursor;
@@ -168,12 +166,15 @@ impl<'text> Reader<'_, 'text> {
     fn literal(&mut self) -> Parsed<Formula> {
         let dated = self.run(|c| c.is_ascii_alphanumeric() || "-+:.".contains(c));
         if let [_, _, _, _, b'-', _, _, b'-', _, ..] = dated.as_bytes() {
-            let time: Option<Timestamp> = Value::Text(dated.into()).time();
+            let time = Value::Text(dated.into()).time().map(|time| match time.narrow() {
+                Some(time) => Formula::Time(time),
+                None => Formula::Text(dated.into()),
+            });
             let error = self.cursor.error("this is not a time").suggest(
                 "write it like `2026-03-01` or `2026-03-01T10:00:00Z`, and put spaces around an operator",
             );
             self.cursor.at += dated.len();
-            return time.map(Formula::Time).ok_or(error);
+            return time.ok_or(error);
         }
         let is_part = |c: char| c.is_alphanumeric() || "._".contains(c);
         let start = self.cursor.at;

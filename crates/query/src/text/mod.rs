@@ -8,6 +8,7 @@ mod mac;
 pub(crate) mod names;
 mod network;
 mod number;
+mod time;
 
 pub use address::Address;
 pub use address::{Found, any_address, find_addresses, find_addresses_and_strays, parse_address};
@@ -21,6 +22,7 @@ pub(crate) use hash::{is_hash, joined_hash, parted_hash, parted_hashes, typed_ha
 pub use mac::{Mac, find_macs, find_macs_from};
 pub use network::{Network, to_ip};
 pub use number::{Number, nearest_double};
+pub(crate) use time::WideTime;
 
 /// In RFC 3339, for a count from 1970.
 pub fn time_of_milliseconds(digits: &[u8]) -> Option<String> {

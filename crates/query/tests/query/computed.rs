@@ -381,3 +381,55 @@ fn fieldsummary_has_the_new_fields_in_place_of_those_that_they_hide() {
         ]),
     );
 }
+
+#[test]
+fn a_time_of_any_year_is_a_time() {
+    let line =
+        r#"{"start":"2025-01-01T00:00:00Z","never":"9999-12-31T23:59:59Z","unset":"1601-01-01T00:00:00Z"}"#;
+    for (formula, expected) in [
+        ("floor((never - start) / 86400)", json!(2_912_807)),
+        ("epoch(unset)", json!(-11_644_473_600i64)),
+        ("max(start, never, unset)", json!("9999-12-31T23:59:59Z")),
+        ("min(start, never, unset)", json!("1601-01-01T00:00:00Z")),
+        ("time(never) - 1h", json!("9999-12-31T22:59:59Z")),
+        ("never + 1s", json!(null)),
+        ("never > 3000-01-01 AND unset < 1602-01-01", json!(true)),
+        (r#"concat(strftime(never, "%F"), " ", hour(never), " ", weekday(never))"#, json!("9999-12-31 23 5")),
+        (r#"strptime("31/12/9999", "%d/%m/%Y")"#, json!("9999-12-31T00:00:00Z")),
+    ] {
+        check(&format!("| eval x = {formula} | fields x"), line, json!([{ "x": expected }]));
+    }
+    for filter in
+        ["never > field(start) unset < field(start)", "| eval t = time(never) | where t > 2030-01-01"]
+    {
+        check(&format!("{filter} | count"), line, json!([{ "count": 1 }]));
+    }
+    check(
+        "| eval t = time(t) | stats min(t) as first, max(t) as last",
+        r#"{"t":["2025-01-01T00:00:00Z","9999-12-31T23:59:59Z","1601-01-01T00:00:00Z"]}"#,
+        json!([{ "first": "1601-01-01T00:00:00Z", "last": "9999-12-31T23:59:59Z" }]),
+    );
+}
+
+#[test]
+fn strptime_reads_each_spelling_of_an_offset_and_says_why_it_reads_no_abbreviation() {
+    for time in ["10:00Z", "12:00+02", "12:00+0200", "12:00+02:00", "15:30+05:30"] {
+        let query =
+            format!(r#"| eval t = strptime("2026-03-01 {time}", "%F %H:%M%z", "Asia/Tokyo") | fields t"#);
+        check(&query, LINE, json!([{ "t": "2026-03-01T10:00:00Z" }]));
+    }
+    assert!(parse(r#"| eval t = strptime(a, "%F %T %Z")"#).unwrap_err().message.contains("`%Z`"));
+}
+
+#[test]
+fn a_count_of_nothing_is_known_whatever_is_computed_from_it() {
+    for (stages, is_nothing) in [
+        ("usr=ann | stats count, count(a) as n | eval share = n / count, one = 1", true),
+        ("usr=ann | stats count, count(a) as n | eval share = n / count | fields share", true),
+        ("user=ann | stats count, count(a) as n | eval share = n / count", false),
+        ("user=ann | count | eval twice = 2 * count | fields twice", false),
+    ] {
+        let row = rows(stages, LINE.as_bytes(), 1).unwrap()[0].as_object().unwrap().clone();
+        assert_eq!(parse(stages).unwrap().pipeline.counted_nothing(&row), is_nothing, "{stages}");
+    }
+}

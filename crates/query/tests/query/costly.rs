@@ -1,6 +1,9 @@
 //! Short queries that would take long to read are refused before that time is spent.
 
-use spoor_query::{Expr, MAX_REGEX_BYTES, Matcher, Test, parse};
+use spoor_query::{
+    Expr, IndicatorList, IndicatorMatcher, MAX_REGEX_BYTES, Matcher, SweepBuffers, Test, parse,
+};
+use spoor_records::Parser;
 
 #[test]
 fn classes_that_take_long_to_prepare_are_refused() {
@@ -28,4 +31,14 @@ fn terms_that_each_look_to_the_end_of_the_query_are_refused() {
         assert!(parse(&term.repeat(20)).is_ok());
         assert!(parse(&term.repeat(5000)).is_err());
     }
+}
+
+#[test]
+fn a_line_of_very_many_listed_urls_does_not_try_each_host_with_each_path() {
+    let urls = Vec::from_iter((0..60_000).map(|at| format!("http://d{at}x.example/a/{at}y")));
+    let line = serde_json::json!({ "blocked": urls }).to_string();
+    let matcher = IndicatorMatcher::new(&IndicatorList::from_items(urls).unwrap().indicators);
+    let found =
+        matcher.find(&Parser::default().parse_line(line.as_bytes()), &mut SweepBuffers::default()).len();
+    assert_eq!((found, matcher.hosts_compiled()), (60_000, 0));
 }

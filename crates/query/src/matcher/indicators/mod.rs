@@ -30,6 +30,8 @@ pub struct IndicatorMatcher {
     parts: Finder,
     /// From a host and a part to the indicators that they may complete, each with what it still needs.
     urls: HashMap<(u32, u32), Vec<Rest>>,
+    /// For each host, the parts that it has there.
+    parts_of_hosts: Vec<Vec<u32>>,
     /// For each host, its spellings.
     spellings: Vec<Vec<Target>>,
     /// The [`Url::stands_apart`] of hosts that have been seen.
@@ -103,12 +105,15 @@ impl IndicatorMatcher {
                 }
             }
         }
+        let mut parts_of_hosts = vec![Vec::new(); hosts.targets.len()];
+        urls.keys().for_each(|&(host, part)| parts_of_hosts[host as usize].push(part));
         first.extend(hosts.targets);
         Self {
             first: Finder::new(&first),
             plain,
             parts: Finder::new(&parts.targets),
             urls,
+            parts_of_hosts,
             spellings,
             apart: Mutex::default(),
         }
@@ -148,15 +153,28 @@ impl IndicatorMatcher {
         found.extend(plain.iter().map(|&at| self.plain[at as usize]));
         if !hosts.is_empty() {
             let parts = self.parts.find(record, parts);
-            let pairs =
-                hosts.iter().flat_map(|host| parts.iter().map(move |part| (host - first_host, *part)));
-            for (host, part) in pairs {
-                let holds = |rest: &&Rest| {
-                    parts.binary_search(&rest.part).is_ok()
-                        && (!rest.has_bare_path || self.stands_apart(host, record))
-                };
-                let urls = self.urls.get(&(host, part)).into_iter().flatten();
-                found.extend(urls.filter(holds).map(|rest| rest.indicator));
+            let holds = |part: &u32| parts.binary_search(part).is_ok();
+            let mut by_bare_path = Vec::new();
+            for host in hosts.iter().map(|host| host - first_host) {
+                // A line may hold very many hosts and parts, and a host may have very many URLs.
+                let own = &self.parts_of_hosts[host as usize][..];
+                let keys = if own.len() < parts.len() { own } else { parts };
+                let urls =
+                    keys.iter().filter(|key| holds(key)).filter_map(|&key| self.urls.get(&(host, key)));
+                for rest in urls.flatten().filter(|rest| holds(&rest.part)) {
+                    match rest.has_bare_path {
+                        true => by_bare_path.push((host, rest.indicator)),
+                        false => found.push(rest.indicator),
+                    }
+                }
+            }
+            found.sort_unstable();
+            // This test reads the whole record, so it is left for the URLs that were not found whole.
+            by_bare_path.retain(|(_, indicator)| found.binary_search(indicator).is_err());
+            for of_host in
+                by_bare_path.chunk_by(|a, b| a.0 == b.0).filter(|it| self.stands_apart(it[0].0, record))
+            {
+                found.extend(of_host.iter().map(|(_, indicator)| indicator));
             }
             found.sort_unstable();
         }
