@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+pub const USUAL_PATIENCE: Duration = Duration::from_secs(30);
+
 #[derive(Clone)]
 pub struct Config {
     /// The most workers that one query uses at once.
@@ -62,7 +64,7 @@ impl Default for Config {
             hunt_requests_per_core: 128,
             background_workers_per_core: 4,
             worker_idle_for: Duration::from_secs(30),
-            patience: Duration::from_secs(30),
+            patience: USUAL_PATIENCE,
             hunts_per_core: 48,
             large_hunts_per_core: 2,
             scans_at_once: 16,

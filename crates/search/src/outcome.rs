@@ -147,6 +147,10 @@ impl Outcome {
         }
     }
 
+    pub fn has_stalled(&self) -> bool {
+        self.unread.iter().any(|it| it.cause == Cause::Stalled)
+    }
+
     pub fn found_bytes(&self) -> usize {
         self.table_bytes() + self.lines.iter().map(BlockLines::bytes).sum::<usize>()
     }

@@ -59,6 +59,8 @@ struct Slice {
     tried: Vec<NodeAddress>,
     crashes: u32,
     refusals: u32,
+    /// Of an attempt that gave up some hung reads. It is taken if no other does better.
+    stalled: Option<Box<Outcome>>,
 }
 
 struct Attempt {
@@ -128,6 +130,7 @@ impl Scatter {
             tried: Vec::new(),
             crashes: 0,
             refusals: 0,
+            stalled: None,
         };
         self.slices.insert(id, slice);
         self.attempt(id);
@@ -214,9 +217,7 @@ impl Scatter {
                     self.spent.retries += 1;
                     self.attempt(slice);
                 }
-                Action::GiveUp(slice) => {
-                    self.settle(slice, |task| Outcome::unread(&task.pieces, &Cause::Stalled))
-                }
+                Action::GiveUp(slice) => self.give_up(slice, &Cause::Stalled),
             }
         }
         self.vitals.report(self.spent(), false);
@@ -242,6 +243,17 @@ impl Scatter {
                     self.watch.reached(slice_id, attempt_id, spent.index_bytes + spent.raw_bytes);
                 }
                 return self.vitals.note_progress(self.watch.pulsed(slice_id, attempt_id, progressed));
+            }
+            News::Done { outcome, spent, workers } if slice.task.workers == 1 && outcome.has_stalled() => {
+                self.workers.extend(workers);
+                self.spent += spent;
+                slice.attempts.remove(index);
+                self.watch.failed(slice_id, attempt_id);
+                // The fault may be this node's alone, so one other attempt gets the time to end.
+                if slice.stalled.replace(outcome).is_some() || slice.attempts.is_empty() {
+                    self.give_up(slice_id, &Cause::Stalled);
+                }
+                return;
             }
             News::Done { mut outcome, spent, workers } => {
                 slice.attempts[index].spent = spent;
@@ -284,12 +296,17 @@ impl Scatter {
         self.watch.failed(slice_id, attempt_id);
         match cause {
             Some(Cause::Crashed) => self.settle(slice_id, |task| Outcome::after_crashes(&task.pieces)),
-            Some(cause) => self.settle(slice_id, |task| Outcome::unread(&task.pieces, &cause)),
+            Some(cause) => self.give_up(slice_id, &cause),
             None => {
                 self.spent.retries += 1;
                 self.attempt(slice_id);
             }
         }
+    }
+
+    fn give_up(&mut self, id: SliceId, cause: &Cause) {
+        let stalled = self.slices.get_mut(&id).and_then(|slice| slice.stalled.take());
+        self.settle(id, |task| stalled.map_or_else(|| Outcome::unread(&task.pieces, cause), |it| *it));
     }
 
     fn settle(&mut self, id: SliceId, outcome: impl FnOnce(&Task) -> Outcome) {

@@ -10,6 +10,7 @@ use spoor_store::Abilities;
 
 use super::backlog::{Flight, Flights, Occupancy, Queue};
 use super::filtering::Filtering;
+use super::outages::{Outage, Outages};
 use super::question::{Question, Selection};
 use super::recall::{Found, Known, Recall};
 use super::routes::{Routes, Target, report_damage};
@@ -34,7 +35,6 @@ const MOST_SLICES_OF_ROUTERS: usize = 64;
 const MOST_WAITING_READS: usize = 500_000;
 /// After this many, it is the query that crashes workers and not a record.
 const MOST_CRASHED_PIECES: usize = 64;
-const MOST_STALLED_IN_A_ROW: usize = 4;
 
 /// The work that is due belongs in this lane, and nothing more starts until the query has moved there.
 pub struct Outgrown(pub Lane);
@@ -65,7 +65,7 @@ pub struct Gather {
     pub done: Done,
     /// Set once there is no point in trying the remaining pieces.
     hopeless: Option<Cause>,
-    stalled_in_a_row: usize,
+    outages: Outages,
     crashed_pieces: usize,
     /// Lines from an earlier run of the same job, not yet handed on.
     recalled: Option<Outcome>,
@@ -208,7 +208,7 @@ impl Gather {
             flights: Flights::default(),
             done: Done::default(),
             hopeless: None,
-            stalled_in_a_row: 0,
+            outages: Outages::default(),
             crashed_pieces: 0,
             recalled: None,
             spent_recalling: Stats::default(),
@@ -337,7 +337,9 @@ impl Gather {
             _ => self.lookups.bound().map(|bound| bound.time),
         };
         let at_most: u64 = lookups.iter().chain(&reads).map(|piece| piece.most_scanned_bytes(true)).sum();
-        self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit;
+        // Workers then hand back the blocks that they find, and so try none of a source that has been given up.
+        self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit
+            || self.outages.has_given_up_a_source();
         self.launch_lookups(lookups);
         self.launch(reads, false);
         Ok(())
@@ -521,7 +523,15 @@ impl Gather {
             true => settled.task.pieces.iter().filter(|it| !it.is_lookup()).map(|it| it.weight).sum(),
             false => outcome.done.weight,
         };
-        std::mem::take(&mut outcome.next).into_iter().for_each(|piece| self.enqueue(piece));
+        self.judge_prospects(&settled.task, &mut outcome);
+        while !outcome.next.is_empty() {
+            for piece in std::mem::take(&mut outcome.next) {
+                match self.outages.cause_for(&piece) {
+                    Some(cause) => outcome.give_up(&piece, cause.clone()),
+                    None => self.enqueue(piece),
+                }
+            }
+        }
 
         let lines = outcome.lines.iter().map(|block| block.len() as u64).sum();
         self.pace.has_read(weight, lines, outcome.found_bytes());
@@ -530,7 +540,6 @@ impl Gather {
         if self.is_over_limit() {
             self.hopeless = Some(Cause::OverLimit);
         }
-        self.judge_prospects(&outcome);
         self.follow_routers(&mut outcome);
         Some(outcome)
     }
@@ -571,19 +580,22 @@ impl Gather {
         self.flights.occupancy().output_bytes + (self.reads.load + self.lookups.load).memory_bytes
     }
 
-    /// Without this, a store that is down would cost the full patience once for every wave of slices.
-    fn judge_prospects(&mut self, outcome: &Outcome) {
-        let lost = |cause: Cause| outcome.unread.iter().filter(move |unread| unread.cause == cause).count();
-        let lost_to_outage =
-            outcome.unread.iter().map(|unread| &unread.cause).find(|cause| cause.is_outage());
-        self.crashed_pieces += lost(Cause::Crashed);
-        if outcome.done.segments + outcome.done.blocks > 0 || !outcome.routed.is_empty() {
-            self.stalled_in_a_row = 0;
-        } else if let Some(cause) = lost_to_outage {
-            self.stalled_in_a_row += 1;
-            if self.stalled_in_a_row >= MOST_STALLED_IN_A_ROW {
-                self.hopeless = Some(cause.clone());
+    /// The pieces of a source that is given up join the outcome's next ones.
+    fn judge_prospects(&mut self, task: &Task, outcome: &mut Outcome) {
+        self.crashed_pieces += outcome.unread.iter().filter(|unread| unread.cause == Cause::Crashed).count();
+        match self.outages.note(&task.pieces, outcome) {
+            Some(Outage::Index(cause)) => self.hopeless = Some(cause),
+            Some(Outage::SomeSource) => {
+                let is_given_up = |piece: &Piece| self.outages.cause_for(piece).is_some();
+                let may_read_it =
+                    |task: &Task| !task.terms.is_near_scan_limit || task.pieces.iter().any(is_given_up);
+                for (id, task) in self.scatter.withdraw(may_read_it) {
+                    self.flights.remove(id);
+                    outcome.next.extend(task.pieces.iter().cloned());
+                }
+                outcome.next.extend(std::iter::from_fn(|| self.reads.pop()));
             }
+            None => {}
         }
         if self.hopeless == Some(Cause::Stalled) {
             // Slices that were queueing behind the stalled ones would each take the full patience again.

@@ -11,6 +11,7 @@ mod gone;
 mod known_sources;
 mod merge;
 mod misreadings;
+mod outages;
 mod outlet;
 mod question;
 mod recall;

@@ -11,6 +11,7 @@ use futures::{StreamExt, poll};
 use spoor_query::MEMORY_LIMIT;
 use spoor_records::ReadError;
 use spoor_segment::SegmentError;
+use tokio::sync::Notify;
 
 use super::chunks;
 use super::compiled::Compiled;
@@ -109,11 +110,12 @@ impl<'a> Execution<'a> {
         Self { compiled, reads, task, steps, slot, sifter, waiting, bytes_this_turn: 0, outcome }
     }
 
-    pub async fn run(mut self) -> Outcome {
+    /// Once it is told that it has `stalled`, it gives up the errands under way and keeps what the others have brought.
+    pub async fn run(mut self, stalled: &Notify) -> Outcome {
         let has_room = self.task.pieces.iter().any(|piece| piece.makes_large_table);
         self.sifter.most_table_bytes = if has_room { MEMORY_LIMIT } else { USUAL_TABLE_BYTES };
         let needs_room = |piece: Piece| Piece { makes_large_table: true, ..piece };
-        match self.run_errands().await {
+        match self.run_errands(stalled).await {
             Ok(()) => {
                 // Others' tables may be merged into it.
                 let partial = self.outcome.partial.map(|table| table.with_limit(MEMORY_LIMIT));
@@ -128,7 +130,7 @@ impl<'a> Execution<'a> {
         }
     }
 
-    async fn run_errands(&mut self) -> Result<(), String> {
+    async fn run_errands(&mut self, stalled: &Notify) -> Result<(), String> {
         let Self { compiled, reads, task, .. } = *self;
         let given = self.left_to_read(task.pieces.iter().filter(|piece| piece.block().is_some()).cloned())?;
         self.read_soon(given);
@@ -148,7 +150,16 @@ impl<'a> Execution<'a> {
                 running.push(async move { (number, errand.run(compiled, reads, task, allowance).await) });
             }
             let next = match ended_meanwhile.pop_front() {
-                None if fetched.is_empty() => Poll::Ready(running.next().await),
+                None if fetched.is_empty() => tokio::select! {
+                    biased;
+                    next = running.next() => Poll::Ready(next),
+                    () = stalled.notified() => {
+                        let hung = std::mem::take(&mut under_way);
+                        let pieces = hung.values().flat_map(Errand::pieces);
+                        pieces.for_each(|piece| self.outcome.give_up(piece, Cause::Stalled));
+                        break;
+                    }
+                },
                 None => poll!(running.next()),
                 ended => Poll::Ready(ended),
             };

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::FutureExt;
 use spoor_store::Window;
+use tokio::sync::Notify;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::compiled::CompiledJobs;
@@ -12,10 +14,14 @@ use super::execute::Execution;
 use super::sift::Buffers;
 use super::stores::Stores;
 use crate::Stats;
+use crate::config::USUAL_PATIENCE;
 use crate::outcome::{Cause, Outcome};
 use crate::protocol::Task;
 use crate::schedule::fair::Slot;
 use crate::schedule::hedging::PULSE;
+
+/// Less than its parent's, which would give up the whole slice with all that it has found.
+const PATIENCE: Duration = USUAL_PATIENCE.saturating_sub(Duration::from_secs(5));
 
 /// Where a slice runs.
 pub enum Host {
@@ -60,8 +66,8 @@ impl SliceRunner {
             Err(error) => return (Outcome::unread(&task.pieces, &Cause::Other(error)), Stats::default()),
         };
 
-        let steps = AtomicU64::new(0);
-        let work = Execution::new(&compiled, &reads, &task, &steps, slot, &mut self.buffers).run();
+        let (steps, stalled) = (AtomicU64::new(0), Notify::new());
+        let work = Execution::new(&compiled, &reads, &task, &steps, slot, &mut self.buffers).run(&stalled);
         let mut work = std::pin::pin!(match &window {
             Some(window) => window.run(work).left_future(),
             None => work.right_future(),
@@ -70,6 +76,8 @@ impl SliceRunner {
         let mut checks = interval_at(Instant::now() + PULSE / 2, PULSE / 2);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut reported_progress, mut reported_requests) = ((0, 0, 0), 0);
+        // Counted in checks, so that a process which was paused does not blame the store.
+        let mut still_for = Duration::ZERO;
         loop {
             tokio::select! {
                 biased;
@@ -79,6 +87,10 @@ impl SliceRunner {
                     let progressed = std::mem::replace(&mut reported_progress, progress) != progress
                         || reads.is_held_back()
                         || window.as_deref().is_some_and(Window::is_shut);
+                    still_for = if progressed { Duration::ZERO } else { still_for + checks.period() };
+                    if still_for >= PATIENCE {
+                        stalled.notify_waiters();
+                    }
                     if std::mem::replace(&mut reported_requests, spent.store_requests) != spent.store_requests || progressed {
                         report(spent, progressed);
                     }

@@ -489,3 +489,34 @@ async fn no_node_is_blamed_for_a_slow_store_or_a_hung_object() {
         assert_eq!(rig.nodes[3].searcher.metrics().nodes_avoided, 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_whose_reads_hang_costs_only_its_own_lines() {
+    for rig in [Rig::new(3).await, Rig::with_own_reads(3).await, Rig::with_own_reads(1).await].iter_mut() {
+        rig.publish(vec![(0..20).map(|n| file(n, 2, 0..1000)).collect()]).await;
+        sleep(Duration::from_secs(1)).await;
+        let hangs = Broken { verb: Verb::Get, keys: "00004.log", after: Duration::from_secs(3_600) };
+        rig.faulty.set_faults(Faults { broken: Some(hangs), ..Faults::s3() });
+        let answer = rig.search(request(BUSY)).await;
+        answer.assert_honestly_partial(&busy(rig));
+        assert_eq!(answer.lines, scan(&rig.entries, |it| it.address == BUSY && it.file != hangs.keys));
+        assert!(answer.summary.uncovered.iter().all(|gap| gap.source == "auth"), "{:?}", answer.summary);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_whose_store_is_down_is_given_up_alone() {
+    for (seconds, limit) in [(0, None), (0, Some(100)), (3_600, None), (3_600, Some(100))] {
+        let mut rig = Rig::with_own_reads(2).await;
+        let newer = (0..1500).map(|n| file(2 * n, 2, 1000..9000));
+        rig.publish(vec![newer.collect(), (0..10).map(|n| file(2 * n + 1, 2, 0..1000)).collect()]).await;
+        sleep(Duration::from_secs(1)).await;
+        let down = Broken { verb: Verb::Get, keys: "auth/", after: Duration::from_secs(seconds) };
+        rig.faulty.set_faults(Faults { broken: Some(down), ..Faults::s3() });
+        let answer = rig.search(SearchRequest { limit, ..request(BUSY) }).await;
+        answer.assert_honestly_partial(&busy(&rig));
+        assert_eq!(answer.lines, scan(&rig.entries, |it| it.address == BUSY && it.source == "web"));
+        assert!(answer.summary.uncovered.iter().all(|gap| gap.source == "auth"), "{:?}", answer.summary);
+        assert!(answer.summary.stats.elapsed_seconds < 150.0, "{:?}", answer.summary.stats);
+    }
+}
