@@ -14,7 +14,7 @@ use crate::{add_log, add_rules, http, request, setup};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Returns once the node has taken the headers, and so the token, and asks for the body.
-async fn begin(server: &str, token: &str, path: &str, body: Value) -> impl Future<Output = String> + use<> {
+async fn send_head(server: &str, token: &str, path: &str, body: Value) -> (TcpStream, String) {
     let (address, body) = (server.strip_prefix("http://").unwrap(), body.to_string());
     let mut stream = TcpStream::connect(address).await.unwrap();
     let head = format!(
@@ -26,6 +26,12 @@ async fn begin(server: &str, token: &str, path: &str, body: Value) -> impl Futur
     let mut go_on = *b"HTTP/1.1 100 Continue\r\n\r\n";
     stream.read_exact(&mut go_on).await.unwrap();
     assert!(go_on.starts_with(b"HTTP/1.1 100"));
+    (stream, body)
+}
+
+/// Gives the rest of the request, and its reply.
+async fn begin(server: &str, token: &str, path: &str, body: Value) -> impl Future<Output = String> + use<> {
+    let (mut stream, body) = send_head(server, token, path, body).await;
     async move {
         stream.write_all(body.as_bytes()).await.unwrap();
         let mut reply = String::new();
@@ -52,6 +58,20 @@ async fn a_request_that_is_finished_after_the_revocation_is_refused() {
         assert!(reply.starts_with("HTTP/1.1 401"), "{reply}");
     }
     assert!(!cluster.run(&["token", "list", "--token", &admin]).await.unwrap().contains("spare"));
+}
+
+#[tokio::test]
+async fn a_handler_that_has_yet_to_answer_is_dropped_by_the_revocation() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let leaver = create_token(&cluster, &["leaver", "--token", &admin]).await;
+    // It waits for a body that never comes, as it might for a long scan.
+    let (mut stream, _) = send_head(cluster.client(0).url(), &leaver, "search.json", json!({})).await;
+    cluster.run(&["token", "revoke", "leaver", "--token", &admin]).await.unwrap();
+    let mut status = *b"HTTP/1.1 200";
+    tokio::time::timeout(PATIENCE, stream.read_exact(&mut status)).await.unwrap().unwrap();
+    assert_eq!(&status, b"HTTP/1.1 401");
 }
 
 #[tokio::test]

@@ -13,15 +13,14 @@ use super::{Caller, Tokens};
 use crate::error::ApiError;
 
 /// Whatever a handler has read is no newer than the node's latest snapshot. So if the token stands in that
-/// whenever bytes leave, they hold nothing from after its revocation.
+/// whenever bytes leave, they hold nothing from after its revocation. A handler that is still at work then is dropped.
 pub(crate) async fn reads(
     State(tokens): State<Arc<Tokens>>,
     request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let (caller, request) = Caller::identify(&tokens, request).await?;
-    let response = next.run(request).await;
-    tokens.check(&caller.pass)?;
+    let response = tokens.while_valid(&caller.pass, next.run(request)).await?;
     if response.body().size_hint().exact().is_some() {
         return Ok(response);
     }
@@ -60,4 +59,26 @@ pub(crate) async fn changes(
 ) -> Result<Response, ApiError> {
     let (_, request) = Caller::identify(&tokens, request).await?;
     tokio::spawn(next.run(request)).await.map_err(ApiError::unavailable)
+}
+
+impl Tokens {
+    /// Drops the work as soon as the pass lapses, and gives its result only if the pass still stands.
+    pub(crate) async fn while_valid<T>(
+        &self,
+        pass: &Pass,
+        work: impl Future<Output = T>,
+    ) -> Result<T, ApiError> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            let result = tokio::select! {
+                biased;
+                result = &mut work => Some(result),
+                () = self.lapse_of(pass) => None,
+            };
+            self.check(pass)?;
+            if let Some(result) = result {
+                return Ok(result);
+            }
+        }
+    }
 }

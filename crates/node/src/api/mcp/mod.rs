@@ -92,7 +92,9 @@ pub(super) async fn serve(State(node): Shared, caller: Caller, head: Parts, Uplo
         let call = async move {
             let unknown =
                 || ErrorData::invalid_params(ApiError::no_such("tool", &name).message().to_owned(), None);
-            let answer = tools::call(&node, &caller, &name, arguments).await;
+            // The library runs this in a task of its own, which the route's guard cannot drop.
+            let answer = node.tokens.while_valid(&caller.pass, tools::call(&node, &caller, &name, arguments));
+            let answer = answer.await.unwrap_or_else(|lapsed| Some(Err(lapsed)));
             answer
                 .ok_or_else(|| Refusal::OfProtocol(unknown()))?
                 .map_err(|it| Refusal::OfTool(it.message().into()))
