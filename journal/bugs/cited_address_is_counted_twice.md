@@ -8,4 +8,4 @@
 
 **Fix.** Both ask `Compiled::counted_address`.
 
-**Test.** `an_indicator_is_counted_by_the_index_or_in_blocks_and_never_both` in `search/src/worker/compiled.rs`.
+**Test.** `an_address_that_stands_for_many_cited_urls_is_counted_once` in `search/tests/cluster/answers.rs`.

@@ -85,7 +85,7 @@ impl Searcher {
     pub async fn search(&self, mut request: SearchRequest) -> Result<Events, SearchError> {
         let (started, mut subsearches) = (Instant::now(), Subsearches::default());
         self.run_subsearches(&mut request, &mut subsearches).await?;
-        let events = self.ask(self.question(request).await?.0, started).await?;
+        let events = self.ask_after(&subsearches, self.question(request).await?.0, started).await?;
         Ok(subsearches.added_to(events))
     }
 
@@ -206,12 +206,26 @@ impl Searcher {
             true => None,
             false => Some(self.read_query(&request, spoor_query::parse).await??),
         };
-        let (question, query) = self.question(request).await?;
-        let selection = question.select(snapshot.await?)?;
+        let with_subsearches = (!request.bindings.is_empty()).then(|| request.clone());
+        let ((question, query), snapshot) = (self.question(request).await?, snapshot.await?);
+        let mut explanation = self.explanation(&question, &as_written.unwrap_or(query), snapshot.clone())?;
+        if let Some(request) = with_subsearches {
+            self.explain_subsearches(request, &snapshot, &mut explanation).await?;
+        }
+        Ok(explanation)
+    }
+
+    fn explanation(
+        &self,
+        question: &Question,
+        query: &Query,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Explanation, SearchError> {
+        let selection = question.select(snapshot)?;
         let plans: Vec<_> = question.plans.iter().map(Plan::describe).collect();
         let pruned = selection.snapshot.segment_count() - selection.segments.len();
         Ok(Explanation {
-            query: as_written.unwrap_or(query).to_string(),
+            query: query.to_string(),
             index: if question.uses_summaries { "each segment's summaries".into() } else { plans.join("\n") },
             must_scan: question.must_scan && !question.uses_summaries,
             counted_from_index: selection.is_counted_from_index,

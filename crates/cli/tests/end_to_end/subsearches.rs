@@ -112,3 +112,10 @@ async fn a_partial_subsearch_makes_its_query_partial_and_too_large_a_one_is_an_e
         ran.err
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_greatest_value_finds_its_line_however_it_is_spelt() {
+    let user = User::new().await;
+    user.land("a.json", "{\"amount\":10.25}\n{\"amount\":990.50}\n".to_owned()).await;
+    assert_eq!(user.search(&["amount in (search * | stats max(amount))"]).await, [r#"{"amount":990.50}"#]);
+}

@@ -104,6 +104,13 @@ async fn a_stored_answer_has_no_line_that_has_since_been_given_up() {
     assert_eq!(result(&cluster, &[&id]).await, (3, "1\n".into()));
     let recent = detach(&cluster, &["found | count", "--since=8d"]).await;
     assert_eq!(result(&cluster, &[&recent]).await, (0, "1\n".into()));
+
+    // That gap is no other source's, and is a subsearch's too.
+    let elsewhere = detach(&cluster, &["@source=mail found"]).await;
+    assert_eq!(result(&cluster, &[&elsewhere]).await, (1, String::new()));
+    let outer = detach(&cluster, &["@source=mail a in (search found | fields a)"]).await;
+    let ran = cluster.try_run(&["query", "result", &outer]).await.unwrap();
+    assert!(String::from_utf8(ran.stderr).unwrap().contains("in a subsearch: past the source's retention"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

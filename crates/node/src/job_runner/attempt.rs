@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use spoor_catalog::{Catalog, Pin};
 use spoor_model::ObjectId;
-use spoor_search::{Event, Events, SearchError, SearchRequest, Status};
+use spoor_search::{Event, Events, SearchError, SearchRequest};
 
 use crate::error::ApiError;
 use crate::jobs::{BLOB_BYTES, Extent, Outcome, Stored, append, write_blob};
@@ -58,8 +58,8 @@ async fn begin(node: &Node, catalog: &Catalog, stored: &Stored) -> Result<(Event
             let (pin, extent) = (catalog.pin(&snapshot), stored.job.extent(&snapshot));
             // A search that outlasts its pin starts again on a later snapshot, which may have further sources.
             request.sources.get_or_insert_with(|| extent.names.clone());
-            let (snapshot, not_before) = (Some(snapshot), extent.not_before.clone());
-            Ok((SearchRequest { snapshot, not_before, ..request }, (extent, pin)))
+            let (not_before, expiring) = (extent.not_before.clone(), extent.expiring.clone());
+            Ok((SearchRequest { snapshot: Some(snapshot), not_before, expiring, ..request }, (extent, pin)))
         };
         match searches::search_prepared(node, &caller, stored.job.request.clone(), prepare).await {
             Err(error) if error.is_passing() => tokio::time::sleep(pause).await,
@@ -70,7 +70,7 @@ async fn begin(node: &Node, catalog: &Catalog, stored: &Stored) -> Result<(Event
 }
 
 async fn search(node: &Node, catalog: &Catalog, stored: &mut Stored) -> Result<Outcome, ApiError> {
-    let (mut events, (Extent { basis, left_out, .. }, _pin)) = begin(node, catalog, stored).await?;
+    let (mut events, (Extent { basis, .. }, _pin)) = begin(node, catalog, stored).await?;
     let (mut lines, mut written) = (Vec::new(), 0);
     let mut memory = node.searcher.reserve(&stored.job.caller.name);
     memory.hold_body(2 * BLOB_BYTES)?;
@@ -79,12 +79,8 @@ async fn search(node: &Node, catalog: &Catalog, stored: &mut Stored) -> Result<O
             Event::Scan(_) | Event::Progress(_) => {}
             Event::Error { error } if error == SearchError::SnapshotCollected.to_string() => break,
             Event::Error { error } => return Err(ApiError::invalid(error)),
-            Event::Summary(mut summary) => {
-                if !left_out.is_empty() {
-                    summary.status = Status::Partial;
-                    summary.uncovered.extend(left_out);
-                }
-                append(&mut lines, &Event::Summary(summary));
+            summary @ Event::Summary(_) => {
+                append(&mut lines, &summary);
                 add_blob(node, catalog, stored, lines).await?;
                 return Ok(Outcome::Answered(basis));
             }

@@ -6,14 +6,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Snapshot, SourceState};
 use spoor_model::{Seq, SourceId, TimeRange, Timestamp};
-use spoor_search::{GapCode, GapReason, SearchRequest, Uncovered};
+use spoor_search::SearchRequest;
 
 use crate::access::Caller;
 use crate::names::fits;
 
 const KEPT_FOR: Duration = Duration::from_hours(24);
-const EXPIRING: GapReason =
-    GapReason::fixed(GapCode::Expired, "past the source's retention before this job expires");
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Job {
@@ -56,7 +54,7 @@ pub(crate) struct Extent {
     pub basis: Basis,
     pub names: Vec<String>,
     pub not_before: BTreeMap<SourceId, Timestamp>,
-    pub left_out: Vec<Uncovered>,
+    pub expiring: BTreeSet<SourceId>,
 }
 
 impl Job {
@@ -118,19 +116,13 @@ impl Job {
             (!time.is_empty()).then_some((it.source.id, time))
         }));
         // Segments are shared, so their times would tell a limited caller of other sources.
-        let with_lines = self.caller.sources.is_none().then(|| with_lines(snapshot, &expiring));
-        let gap = |state: &&SourceState| {
-            let (id, to) = (state.source.id, self.request.to.unwrap_or(Timestamp::MAX));
-            // A line that expires with its file may be dated earlier than the bound.
-            let time = TimeRange { from, to: expiring.get(&id)?.to.min(to) };
-            with_lines
-                .as_ref()
-                .is_none_or(|it| it.contains(&id))
-                .then(|| EXPIRING.over(&state.source.name, time))
+        let with_lines = match self.caller.sources {
+            None => with_lines(snapshot, &expiring),
+            Some(_) => expiring.keys().copied().collect(),
         };
         let not_before = expiring.iter().map(|(id, time)| (*id, time.to)).collect();
         let names = searched.iter().map(|it| it.source.name.clone()).collect();
-        Extent { basis, names, not_before, left_out: searched.iter().filter_map(gap).collect() }
+        Extent { basis, names, not_before, expiring: with_lines }
     }
 }
 

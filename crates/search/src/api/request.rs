@@ -60,6 +60,9 @@ pub struct SearchRequest {
     /// For an answer that is kept: these sources are searched as if their retention had moved on to these times.
     #[serde(skip)]
     pub not_before: BTreeMap<SourceId, Timestamp>,
+    /// Those of them that may lose lines by that, and so have a gap.
+    #[serde(skip)]
+    pub expiring: BTreeSet<SourceId>,
     /// Nobody waits for it, so it takes the background lane however little it reads.
     #[serde(skip)]
     pub is_background: bool,

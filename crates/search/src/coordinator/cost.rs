@@ -19,6 +19,21 @@ const DOLLARS_PER_REQUEST: f64 = 0.40e-6;
 /// A scan's request for log bytes, which comes with one for their sidecars.
 const COMPRESSED_BYTES_PER_REQUEST: u64 = 1 << 20;
 
+impl Cost {
+    /// Of both scans, one after the other.
+    pub(crate) fn plus(self, other: Self) -> Self {
+        Self {
+            segments: self.segments + other.segments,
+            blocks: self.blocks + other.blocks,
+            log_bytes: self.log_bytes + other.log_bytes,
+            compressed_bytes: self.compressed_bytes + other.compressed_bytes,
+            scan_seconds: self.scan_seconds + other.scan_seconds,
+            dollars: self.dollars + other.dollars,
+            limit_bytes: self.limit_bytes,
+        }
+    }
+}
+
 impl Explanation {
     /// If the index named no block. At most it costs what a scan does.
     pub fn least_dollars(&self) -> f64 {
@@ -70,7 +85,7 @@ impl Question {
         if self.must_scan
             && !may_read_less
             && self.cost_of(selection, |meta| self.time().covers(meta.time), cores).log_bytes
-                > self.scan_limit
+                > self.scan_limit + self.scanned_before
         {
             return Err(SearchError::OverLimit(self.cost(selection, cores)));
         }
@@ -113,6 +128,6 @@ impl Question {
         let requests = 2 * (cost.compressed_bytes / COMPRESSED_BYTES_PER_REQUEST).max(files);
         cost.scan_seconds = LEAST_SCAN_SECONDS + core_seconds / cores as f64;
         cost.dollars = core_seconds * DOLLARS_PER_CORE_SECOND + requests as f64 * DOLLARS_PER_REQUEST;
-        Cost { limit_bytes: self.scan_limit, ..cost }
+        Cost { limit_bytes: self.scan_limit + self.scanned_before, ..cost }
     }
 }

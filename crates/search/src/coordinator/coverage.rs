@@ -17,6 +17,8 @@ const GROUPS_OF_LOST: usize = 8;
 const MOST_SOURCES_NAMED: usize = 5;
 const MOST_CARRIED: usize = 256;
 const EXPIRED: GapReason = GapReason::fixed(GapCode::Expired, "past the source's retention");
+const EXPIRING: GapReason =
+    GapReason::fixed(GapCode::Expired, "past the source's retention before this job expires");
 const RESTORING: GapReason = GapReason::fixed(GapCode::Restoring, "expired lines are being indexed again");
 const BACKFILL: GapReason = GapReason::fixed(GapCode::Backfill, "its old files are still being read");
 const DIVIDING: GapReason = GapReason::fixed(
@@ -89,6 +91,10 @@ impl Coverage {
         // Any other range that reaches past the retention gets a warning: every search of all time does.
         for &(id, _) in selection.bounds().iter().filter(|(_, bound)| selection.asked_to <= *bound) {
             coverage.add_gap(id, selection.time, EXPIRED);
+        }
+        // A line that expires with its file may be dated earlier than any bound.
+        for &(id, to) in &selection.expiring {
+            coverage.add_gap(id, selection.time.intersect(TimeRange { to, ..TimeRange::ALL }), EXPIRING);
         }
         for &(id, time) in cursor.iter().flat_map(|it| &it.carried.gaps) {
             if !coverage.ranges().any(|(source, known)| source == id && known.covers(time)) {

@@ -63,12 +63,16 @@ pub struct Question {
     pub leaves_out_text: bool,
     /// The most uncompressed logs to read.
     pub scan_limit: u64,
+    /// By subsearches, which has been taken off that. A scan is refused only if the whole limit is too little for it.
+    pub scanned_before: u64,
     pub lane: Lane,
     pub probe_weight: u64,
     pub tuning: Tuning,
     pub principal: String,
     pub hold: Hold,
     scope: Scope,
+    /// As in the request.
+    expiring: BTreeSet<SourceId>,
     /// The conditions on `@source` and `@file`.
     origins: Vec<Expr>,
     /// Each once.
@@ -92,6 +96,8 @@ pub struct Selection {
     pub time: TimeRange,
     /// Where that ended before a cursor narrowed it.
     pub asked_to: Timestamp,
+    /// Sources with lines that are left out since they expire while the answer is kept, each with where those end.
+    pub expiring: Vec<(SourceId, Timestamp)>,
     /// Those to probe.
     pub segments: Groups,
     /// Those that have lines in range, and nothing to probe.
@@ -117,12 +123,14 @@ impl Question {
             skipped: Vec::new(),
             leaves_out_text: false,
             scan_limit: local.config.scan_limit_bytes,
+            scanned_before: 0,
             lane: Lane::Quick,
             probe_weight: LOOKUP_WEIGHT,
             tuning: Tuning::default(),
             principal,
             hold: Hold::default(),
             scope,
+            expiring: BTreeSet::new(),
             origins: Vec::new(),
             filters: Vec::new(),
             plans: Arc::default(),
@@ -206,6 +214,7 @@ impl Question {
             origins: query.origins.clone(),
             snapshot: request.snapshot,
             most_rows: request.limit,
+            expiring: request.expiring,
             must_scan,
             uses_summaries,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
@@ -430,12 +439,16 @@ impl Question {
             *counted_address = None;
         }
         let encoded = job.encode();
+        let is_expiring = |id| self.expiring.contains(id) && job.sources.contains_key(id);
+        let expiring = self.scope.not_before.iter().filter(|(id, _)| is_expiring(*id));
+        let expiring = expiring.map(|(id, bound)| (*id, *bound)).collect();
         Ok(Selection {
             snapshot,
             sources: job.sources,
             selected,
             time: self.scope.time,
             asked_to: self.asked_to,
+            expiring,
             segments,
             lost,
             job: encoded,

@@ -4,15 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use serde_json::Value;
-use spoor_catalog::{Pin, SIXTH};
+use spoor_catalog::{Pin, SIXTH, Snapshot};
 use spoor_model::{TimeRange, Timestamp};
-use spoor_query::{MAX_INDICATORS, NEEDS_UPGRADE, Pipeline};
+use spoor_query::{Function, MAX_INDICATORS, NEEDS_UPGRADE, Pipeline, quote};
 use tokio::time::Instant;
 
+use crate::coordinator::Question;
 use crate::{
-    Event, Events, GapCode, Reservation, SearchError, SearchRequest, Searcher, Stats, Status, Uncovered,
+    Cost, Event, Events, Explanation, GapCode, Reservation, SearchError, SearchRequest, Searcher, Stats,
+    Status, Uncovered,
 };
 
 /// Of one query, those inside others included.
@@ -27,6 +29,8 @@ pub(super) struct Subsearches {
     uncovered: Vec<Uncovered>,
     warnings: Vec<String>,
     stats: Stats,
+    /// What each that had to scan was to cost.
+    scans: Vec<Cost>,
     pin: Option<Pin>,
     memory: Vec<Reservation>,
 }
@@ -37,7 +41,7 @@ impl Subsearches {
         if self.count == 0 {
             return events;
         }
-        let Self { mut uncovered, mut warnings, stats, .. } = self;
+        let Self { mut uncovered, mut warnings, stats, scans, .. } = self;
         uncovered.iter_mut().for_each(|gap| gap.reason.insert_str(0, "in a subsearch: "));
         let add = move |mut event| {
             if let Event::Summary(summary) = &mut event {
@@ -47,14 +51,77 @@ impl Subsearches {
                 summary.uncovered.append(&mut uncovered);
                 summary.warnings.append(&mut warnings);
                 summary.stats += Stats { elapsed_seconds: 0.0, ..stats };
+                summary.stats.limited_bytes += stats.limited_bytes;
             }
             event
         };
-        events.map(add).boxed()
+        stream::iter(scans).map(Event::Scan).chain(events.map(add)).boxed()
     }
 }
 
 impl Searcher {
+    /// A query and its subsearches share one scan limit, so it gets what those that have run have left.
+    pub(super) async fn ask_after(
+        &self,
+        all: &Subsearches,
+        mut question: Question,
+        started: Instant,
+    ) -> Result<Events, SearchError> {
+        question.scanned_before = all.stats.limited_bytes.min(question.scan_limit);
+        question.scan_limit -= question.scanned_before;
+        self.ask(question, started).await
+    }
+
+    /// Adds what the request's subsearches would cost. Its bindings must name them.
+    pub(super) async fn explain_subsearches(
+        &self,
+        request: SearchRequest,
+        snapshot: &Arc<Snapshot>,
+        whole: &mut Explanation,
+    ) -> Result<(), SearchError> {
+        let mut queries = Vec::from_iter(request.bindings.keys().cloned());
+        for _ in 0..MOST_SUBSEARCHES {
+            let Some(query) = queries.pop() else { break };
+            let mut inner = self.subsearch(query, &request).await?;
+            self.assume_values(&mut inner).await?;
+            queries.extend(inner.bindings.keys().cloned());
+            let (question, query) = self.question(inner).await?;
+            let own = self.explanation(&question, &query, snapshot.clone())?;
+            whole.lookups += own.lookups;
+            if own.must_scan {
+                whole.cost = if whole.must_scan { whole.cost.plus(own.cost) } else { own.cost };
+                whole.must_scan = true;
+                whole.index += &format!("\nin a subsearch, {}", own.index);
+            }
+        }
+        Ok(())
+    }
+
+    /// The request that gives the values of one of the outer request's subsearches, in its first column.
+    async fn subsearch(&self, query: String, outer: &SearchRequest) -> Result<SearchRequest, SearchError> {
+        let (limit, cursor, bindings) = Default::default();
+        let mut request = SearchRequest { query, limit, cursor, bindings, ..outer.clone() };
+        let pipeline = self.read_query(&request, spoor_query::parse).await??.pipeline;
+        match &pipeline {
+            // Workers then send each value once, and not once for each line.
+            Pipeline::Lines { limit: None, fields } => {
+                request.query += &format!(" | stats count as \"@lines\" by {}", fields[0])
+            }
+            // JSON would respell a number such as `990.50`, which then equals no line's.
+            Pipeline::Aggregate { aggregate, .. }
+                if aggregate
+                    .measures
+                    .iter()
+                    .any(|it| matches!(it.function, Function::Min(_) | Function::Max(_))) =>
+            {
+                let column = quote(&pipeline.columns()[0]);
+                request.query += &format!(" | eval value = tostring(field({column})) | fields value")
+            }
+            _ => {}
+        }
+        Ok(request)
+    }
+
     /// Gives each subsearch one value in place of its own, which is enough to check or explain the query.
     pub(super) async fn assume_values(&self, request: &mut SearchRequest) -> Result<(), SearchError> {
         if spoor_query::may_have_subsearches(&request.query) {
@@ -99,9 +166,7 @@ impl Searcher {
             request.snapshot = Some(snapshot);
             let from = Some(question.time().from).filter(|it| *it > Timestamp::MIN);
             for query in std::mem::take(&mut request.bindings).into_keys() {
-                let (limit, cursor, bindings) = Default::default();
-                let inner =
-                    SearchRequest { query: query.clone(), from, limit, cursor, bindings, ..request.clone() };
+                let inner = SearchRequest { from, ..self.subsearch(query.clone(), request).await? };
                 let values = self.values_of(inner, all).await?;
                 if values.is_empty() {
                     all.warnings.push(format!(
@@ -120,17 +185,11 @@ impl Searcher {
         mut request: SearchRequest,
         all: &mut Subsearches,
     ) -> Result<Arc<[String]>, SearchError> {
-        // Workers then send each value once, and not once for each line.
-        if let Pipeline::Lines { limit: None, fields } =
-            self.read_query(&request, spoor_query::parse).await??.pipeline
-        {
-            request.query += &format!(" | stats count as \"@lines\" by {}", fields[0]);
-        }
         self.run_subsearches(&mut request, all).await?;
         let (mut values, mut bytes, mut memory) = (BTreeSet::new(), 0, self.reserve(&request.principal));
         let question = self.question(request).await?.0;
         let TimeRange { from, to } = question.time();
-        let mut events = self.ask(question, Instant::now()).await?;
+        let mut events = self.ask_after(all, question, Instant::now()).await?;
         while let Some(event) = events.next().await {
             match event {
                 Event::Row { values: row } => {
@@ -141,8 +200,10 @@ impl Searcher {
                     check_size(values.len(), bytes)?;
                     memory.hold_body(bytes + values.len() * size_of::<String>())?;
                 }
+                Event::Scan(cost) => all.scans.push(cost),
                 Event::Summary(summary) => {
                     all.stats += summary.stats;
+                    all.stats.limited_bytes += summary.stats.limited_bytes;
                     all.warnings.extend(summary.warnings.iter().map(|it| format!("In a subsearch: {it}")));
                     all.uncovered
                         .extend(summary.uncovered.into_iter().filter(|gap| gap.code != GapCode::Limit));

@@ -424,3 +424,13 @@ async fn no_line_is_given_twice_while_an_old_pair_of_sources_is_divided() {
     assert_eq!(rig.search(request("*")).await.lines.len(), 20);
     assert_eq!(rig.search(request("* | count")).await.rows, [json!({"count": 20})]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_address_that_stands_for_many_cited_urls_is_counted_once() {
+    let mut rig = Rig::new(1).await;
+    rig.publish(vec![vec![file(0, 400, 0..1000)]]).await;
+    let cited = String::from_iter((0..100_500).map(|n| format!("# see http://{BUSY}/report/{n}x\n")));
+    let asked = SweepRequest { list: Some(format!("user1x\n{cited}")), ..Default::default() };
+    let answer = Answer::of(rig.nodes[0].searcher.sweep(asked).await.unwrap()).await;
+    assert!(format!("{answer:?}").contains("200 lines hold it"), "{answer:?}");
+}

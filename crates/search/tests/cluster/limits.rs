@@ -184,3 +184,20 @@ async fn the_start_of_a_url_is_reported_only_if_further_lines_hold_it() {
         assert_eq!((hits.count(), reported.count()), expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn subsearches_announce_their_scans_and_share_their_querys_limit() {
+    let rig = cluster(1, Config::default()).await;
+    let inner = |other| format!("user in (search NOT user={other} | fields user)");
+    let query = format!("10.0.1.7 {} {}", inner("a"), inner("b"));
+    let explained = rig.nodes[0].searcher.explain(request(&query)).await.unwrap();
+    let answer = rig.search(request(&query)).await;
+    answer.assert_exact(&scan(&rig.entries, |it| it.address == "10.0.1.7"));
+    let cost = |event: &Event| if let Event::Scan(cost) = event { Some(cost.log_bytes) } else { None };
+    let [first, second] = Vec::from_iter(answer.events.iter().filter_map(cost))[..] else { panic!() };
+    assert!(explained.must_scan && explained.cost.log_bytes == first + second);
+    let limited = SearchRequest { max_scan_bytes: Some(first * 3 / 2), ..request(&query) };
+    let Summary { uncovered, stats, .. } = rig.search(limited).await.summary;
+    assert!(!uncovered.is_empty() && uncovered.iter().all(|gap| gap.code == GapCode::ScanLimit));
+    assert!((first..=first * 3 / 2).contains(&stats.scanned_bytes), "{stats:?}");
+}
