@@ -72,6 +72,8 @@ pub enum Trace {
     MalformedJson,
     /// It has a line from long before it landed, and its source has a retention.
     LongBeforeItsFile,
+    /// Likewise, whatever the retention, and the ledger notes a time of it as being in no usual place.
+    LongPastMention,
     /// The ledger notes all of these [forms](crate::Forms) for it, and one of its blocks is framed so. A file for which it notes
     /// no forms waits for the last pass.
     Forms(&'static [&'static str], Framing),
@@ -109,7 +111,10 @@ impl Difference {
 
     /// Whether a line may get another time by it.
     pub fn may_redate(self) -> bool {
-        self.change.first_edition() < Edition::Seventh
+        !matches!(
+            self.change,
+            Change::JoinedPieces | Change::LongPastMentionsAreGuesses | Change::PairsEndAtCrlf
+        )
     }
 }
 
@@ -258,6 +263,16 @@ changes! {
         TimesOutOfPlace => [LongBeforeItsFile],
     ]
     Seventh: [
+        EventsInAzuresEnvelope => [Words(&[&["AdvancedHunting", "originalEventTimestamp"]])],
+        IdsWithSeveralJoiners => [
+            Forms(&["time-elsewhere", "text"], Framing::Any),
+            Forms(&["time-elsewhere", "key-value"], Framing::Any),
+        ],
+        JoinedPieces => [
+            Words(&[&["stdout P", "stderr P"]]),
+            Words(&[&["log"], &["stream"], &["stdout", "stderr"], &["time"]]),
+        ],
+        LongPastMentionsAreGuesses => [LongPastMention],
         PairsEndAtCrlf => [
             Forms(&["wrapper", "backslash"], Framing::Any),
             Forms(&["wrapper", "carriage-return"], Framing::Any),

@@ -185,6 +185,9 @@ fn framing_of(trace: Trace, state: &SourceState, entry: &FileEntry) -> Option<Fr
         Trace::LongBeforeItsFile => (state.source.settings.retention_days.is_some()
             && entry.has_long_past_times())
         .then_some(Framing::Any),
+        Trace::LongPastMention => (entry.has_long_past_times()
+            && Forms(facts.forms).has_all(&["time-elsewhere"]))
+        .then_some(Framing::Any),
         Trace::Forms(names, framing) => Forms(facts.forms).has_all(names).then_some(framing),
         Trace::Words(_) | Trace::Missing(_) => None,
     }

@@ -32,6 +32,7 @@ mod placement;
 mod put_back;
 mod queue;
 mod rebuilding;
+mod reframed;
 mod reindexing;
 mod rereading;
 mod retention;

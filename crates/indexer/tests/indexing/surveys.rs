@@ -81,6 +81,16 @@ fn misread_in_format_6() -> Vec<String> {
         format!("{}\n", json!({ "time": TIME, "Message": message })),
         format!("{}\n", json!({ "messageType": "DATA_MESSAGE", "logGroup": "g", "logEvents": [event] })),
         format!("{} {counted}", counted.len()),
+        format!("backfill__2026-01-10T00:00:00+00:00 {TIME} INFO up\n"),
+        "purged through 2020-01-01 00:00:00Z by ann\n".into(),
+        format!(
+            "{}\n",
+            json!({ "time": TIME, "category": "AdvancedHunting-A", "properties": { "Timestamp": "2026-02-28T10:00:00Z" } })
+        ),
+        format!("{TIME} stderr P User\n{TIME} stdout F up\n{TIME} stderr F Id=ann\n"),
+        [" ".repeat(16_380) + "User", "Id=ann\n".into()]
+            .map(|log| format!("{}\n", json!({ "log": log, "stream": "stdout", "time": TIME })))
+            .concat(),
     ]
 }
 
@@ -159,7 +169,7 @@ async fn contents(cluster: &Cluster) -> BTreeMap<String, BTreeSet<String>> {
                 let whole = (
                     Vec::from_iter(found),
                     raw.number,
-                    record.time(),
+                    (record.time(), record.time_doubt()),
                     record.format(),
                     record.text().escape_ascii().to_string(),
                     fields,
@@ -179,7 +189,7 @@ async fn upgrade(cluster: &mut Cluster) {
 }
 
 /// Before the upgrade, where no user can, so that the pass has no time to begin.
-async fn skip_last_pass(cluster: &Cluster) {
+pub(crate) async fn skip_last_pass(cluster: &Cluster) {
     let catalog = &cluster.node().catalog;
     let source = catalog.confirmed().await.unwrap().source(SourceId(1)).unwrap().source.clone();
     let settings = SourceSettings { skip_last_pass: true, ..source.settings.clone() };

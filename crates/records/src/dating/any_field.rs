@@ -135,7 +135,15 @@ fn best<'a>(view: View<'a>, rules: &TimeRules, must_name_event: bool) -> Option<
         let node = &view.table.nodes.all()[index];
         let starts_line = is_table && index == 0 || MESSAGES.iter().any(|it| it.as_bytes() == view.key(node));
         let is_in_its_place = starts_line || rules.by_layout(node.value.of(view.text)).is_some();
-        (Located { written: complete(view, index, found), standing, is_in_its_place }, node)
+        (
+            Located {
+                written: complete(view, index, found),
+                standing,
+                is_in_its_place,
+                follows_words: false,
+            },
+            node,
+        )
     })
 }
 

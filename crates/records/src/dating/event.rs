@@ -112,7 +112,7 @@ impl Record<'_> {
                 && continuation::may_continue(self.context, self.raw())
                 && self.envelope.and_then(Envelope::kind).is_none()
         };
-        let Some(Located { written, standing, is_in_its_place }) = located else {
+        let Some(Located { written, standing, is_in_its_place, follows_words }) = located else {
             if rules.habits.is_audit_log {
                 return Stated::Nothing;
             }
@@ -140,7 +140,13 @@ impl Record<'_> {
         let found = if is_in_its_place || rules.edition.lacks(Change::TimesOutOfPlace) {
             found
         } else {
-            found.elsewhere()
+            // Retention does not trust such a time, so an answer must not either.
+            let is_long_past =
+                found.if_sure().is_some_and(|it| it < rules.file_time.minus(Timestamp::GUESS_MARGIN));
+            match is_long_past && follows_words && rules.edition.has(Change::LongPastMentionsAreGuesses) {
+                true => found.elsewhere().guessed(Guess::LongBeforeItsFile),
+                false => found.elsewhere(),
+            }
         };
         let margin =
             if rules.edition.has(Change::NarrowMarginOfGuesses) { Timestamp::GUESS_MARGIN } else { DAY };

@@ -14,9 +14,15 @@ use crate::time::in_text::{
 };
 use crate::time::{DAY, TimeRules, Written, epoch_millis, prose, usual, whole};
 
+/// Azure's envelope has the time of the export in `time`, which may be hours after the event's.
+const OF_AZURE_SQL: &str = "originalEventTimestamp";
+const OF_DEFENDER: &str = "properties.Timestamp";
+
 /// Best first. Case does not matter. Sysmon's `UtcTime` comes before `EventTime`, which shippers write in
 /// local time.
 const USUAL_FIELDS: &[&str] = &[
+    OF_AZURE_SQL,
+    OF_DEFENDER,
     "@timestamp",
     "ts",
     "timestamp",
@@ -143,6 +149,14 @@ fn usual_fields(view: View<'_>) -> impl Iterator<Item = &'static str> {
     present
         .map(|(_, name)| *name)
         .filter(move |name| view.table.edition.has(Change::TimeInAnyField) || !is_newer(name))
+        .filter(move |name| ![OF_AZURE_SQL, OF_DEFENDER].contains(name) || dates_exported_event(view, name))
+}
+
+#[cold]
+fn dates_exported_event(view: View<'_>, name: &str) -> bool {
+    let is_of_defender =
+        || first_value(view, "category").is_some_and(|it| it.starts_with(b"AdvancedHunting-"));
+    view.table.edition.has(Change::EventsInAzuresEnvelope) && (name == OF_AZURE_SQL || is_of_defender())
 }
 
 #[cold]

@@ -15,6 +15,8 @@ use crate::table::{Reading, Table};
 use crate::text::Span;
 use crate::{formats, limits};
 
+pub(crate) use wrappers::hide;
+
 /// For a record that its format has parsed. `columns` if it stands under a header.
 ///
 /// `add_shared` adds values that are not in the raw bytes. A prefilter meets them in `Block::shared_values`.

@@ -116,19 +116,19 @@ pub(super) fn finish(table: &mut Table, loose_pairs: Range<usize>) {
     table.wrappers.push(line.wrapper);
     // Before the JSON was read, pairs were taken from it still escaped. They would hide the line's own.
     if table.is_json_after_header && table.edition.has(Change::NestedTextOfAnyFormat) {
-        hide(table, loose_pairs);
+        hide(table, loose_pairs.start, |index| loose_pairs.contains(&index));
     }
 }
 
-/// Takes the names and values from these nodes and all below them. Removing them would move the others.
+/// Takes the names and values from the chosen nodes, of which none is before `first`, and from all below them. Removing them would move the others.
 #[cold]
-fn hide(table: &mut Table, nodes: Range<usize>) {
+pub(crate) fn hide(table: &mut Table, first: usize, is_chosen: impl Fn(usize) -> bool) {
     let (key, value) = (Span::default(), Span::default());
     let nameless = Node { key, value, parent: 0, kind: Kind::Object, key_home: KeyHome::Names };
     let mut is_hidden = vec![false; table.nodes.count()];
-    for index in nodes.start..is_hidden.len() {
+    for index in first..is_hidden.len() {
         let parent = (table.nodes.all()[index].parent as usize).checked_sub(1);
-        if nodes.contains(&index) || parent.is_some_and(|parent| is_hidden[parent]) {
+        if is_chosen(index) || parent.is_some_and(|parent| is_hidden[parent]) {
             is_hidden[index] = true;
             table.nodes.room().write(index, nameless, signature_of(b""));
         }

@@ -121,7 +121,7 @@ impl Asides {
             raw: 0..0,
             resume: Resume::new(head, Vec::new(), &context).encode(),
         };
-        Some(OwnedBlock { info, sidecar: codec::copy_of(&bytes), bytes, spans, context })
+        Some(OwnedBlock { info, sidecar: codec::copy_of(&bytes), bytes, written: None, spans, context })
     }
 }
 

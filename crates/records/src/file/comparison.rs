@@ -2,7 +2,7 @@
 //!
 //! It reads the text both ways and compares, so no list of what a release changed can be wrong or forgotten.
 
-use spoor_model::{BlockInfo, TimeRange};
+use spoor_model::{BlockInfo, LineEnd, ReadSettings, TimeRange};
 
 use super::bookkeeping::Bookkeeping;
 use super::resume::{Head, Resume};
@@ -25,7 +25,7 @@ impl ReadingComparison {
     /// Whether these indexed blocks, one after another, have this block's text and give its records, times and fields.
     pub fn is_alike(&mut self, block: &Block<'_>, indexed: &[BlockInfo]) -> bool {
         let ([parser, old_parser], mut text, mut records) =
-            (&mut self.parsers, block.bytes(), block.records());
+            (&mut self.parsers, block.written(), block.records());
         let mut is_next = |info: &BlockInfo| {
             let bytes = text.split_off(..info.bytes as usize)?;
             let mut rest = bytes;
@@ -67,6 +67,28 @@ pub fn is_framed(block: &BlockInfo, framing: Framing) -> bool {
             matches!(layout, Layout::Counted | Layout::Rows(_)) && !plain_lines
         }
     }
+}
+
+/// Settings that cut and date a file's records as this block's were. Only the encoding and the policy on copies are `today`'s.
+pub fn settings_of(block: &BlockInfo, today: &ReadSettings) -> Option<ReadSettings> {
+    let Resume { head: Head { framer, time, .. }, shape, .. } = Resume::decode(&block.resume).ok()?;
+    let line_end = match framer.line_end {
+        b'\n' => LineEnd::Lf,
+        b'\r' => LineEnd::Cr,
+        _ => LineEnd::Nul,
+    };
+    Some(ReadSettings {
+        format: framer.layout.format_name().map(str::to_owned),
+        time_field: time.field,
+        time_format: time.format,
+        timezone: time.zone,
+        date_order: time.date_order,
+        copy: today.copy,
+        wrapper: shape.wrapper,
+        encoding: today.encoding.clone(),
+        line_end: Some(line_end),
+        log_format: shape.log_format,
+    })
 }
 
 /// Whether its file may be a table's bookkeeping, which an earlier release took for a log.

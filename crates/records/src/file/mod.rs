@@ -16,7 +16,7 @@ mod resume;
 mod spilling_set;
 
 pub use asides::split_asides;
-pub use comparison::{ReadingComparison, is_framed, is_read_before, may_be_no_log};
+pub use comparison::{ReadingComparison, is_framed, is_read_before, may_be_no_log, settings_of};
 pub use forms::{Forms, FormsSeen};
 pub use numbering::Numbering;
 pub use preamble::{is_of_rows, line_end_of, preamble_of};

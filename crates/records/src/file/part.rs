@@ -43,7 +43,7 @@ impl Block<'_> {
         let mut resume = Resume::decode(&info.resume).expect("the block was opened by it");
         resume.head.entry = Entry::Copy;
         resume.cuts.iter_mut().for_each(|cut| (cut.entry, cut.raw_bytes) = (None, 0));
-        (BlockInfo { raw: 0..0, resume: resume.encode(), ..info }, codec::copy_of(self.bytes))
+        (BlockInfo { raw: 0..0, resume: resume.encode(), ..info }, codec::copy_of(self.written()))
     }
 }
 
@@ -72,7 +72,8 @@ impl Block<'_> {
         let mut info = narrow(&whole, Sections::between(first as u8, last as u8)).unwrap_or(whole);
 
         let skipped = (info.first_record - self.first_record) as usize;
-        let bytes = self.bytes[offset as usize..][..info.bytes as usize].to_vec();
+        let part_of = |text: &[u8]| text[offset as usize..][..info.bytes as usize].to_vec();
+        let (bytes, written) = (part_of(self.bytes), self.written.map(part_of));
         let moved = |span: &Span| Span { start: span.start - offset, end: span.end - offset };
         let spans = self.spans[skipped..][..info.records as usize].iter().map(moved).collect();
         let mut context = self.context.clone();
@@ -86,12 +87,12 @@ impl Block<'_> {
         let sidecar = if matches!(resume.head.entry, Entry::Copy | Entry::WithinCopy { .. }) {
             resume.head.entry = Entry::Copy;
             info.resume = resume.encode();
-            codec::copy_of(&bytes)
+            codec::copy_of(written.as_ref().unwrap_or(&bytes))
         } else if resume.entries().any(Entry::needs_sidecar) {
             self.sidecar.to_vec()
         } else {
             Vec::new()
         };
-        OwnedBlock { info, bytes, spans, context, sidecar }
+        OwnedBlock { info, bytes, written, spans, context, sidecar }
     }
 }

@@ -17,7 +17,7 @@ use crate::codec::{Content, FILL_BYTES_MIN, Location, checksum, encoding_named};
 use crate::dating::{self, Carry};
 use crate::edition::{Change, Edition};
 use crate::formats::Context;
-use crate::framing::{Detected, Framer, Progress, split_lines};
+use crate::framing::{Detected, Framer, Progress, joined, split_lines};
 use crate::shape::LogFormat;
 use crate::shape::Shape;
 use crate::text::Span;
@@ -197,9 +197,15 @@ pub fn follow_excerpt(
     context.is_unnamed_table = is_unnamed_table;
     let (mut spans, mut carry) = (Vec::new(), Carry::default());
     let (mut ahead, body) = (framer.clone(), &head[preamble..]);
-    ahead.frame(body, SAMPLE_BYTES, true, &mut Progress::default(), &mut spans);
+    let mut sampled = Progress::default();
+    ahead.frame(body, SAMPLE_BYTES, true, &mut sampled, &mut spans);
     context.layout = ahead.layout;
-    dating::learn_habits(&mut context, &file.key, body, &spans);
+    dating::learn_habits(
+        &mut context,
+        &file.key,
+        joined(body, &sampled.runs).as_deref().unwrap_or(body),
+        &spans,
+    );
     on_text(&content.bytes()[..preamble]);
     content.advance(preamble);
 
@@ -219,20 +225,24 @@ pub fn follow_excerpt(
             let length = progress.kept;
             context.layout.clone_from(&framer.layout);
             context.envelopes = progress.envelopes;
-            dating::learn_date_order(&mut context, content.bytes(), &spans);
+            let joined = joined(content.bytes(), &progress.runs);
+            let text = joined.as_deref().unwrap_or(content.bytes());
+            dating::learn_date_order(&mut context, text, &spans);
             let is_last_block = content.has_all() && framed == content.bytes().len();
             let (records, sections) =
-                ((content.bytes(), &spans[..], first_record), starts.iter().map(|it| it.records_before));
+                ((text, &spans[..], first_record), starts.iter().map(|it| it.records_before));
             carry.pass_through(&mut context, records, sections, is_last_block);
             let offsets: Vec<usize> = starts.iter().map(|start| start.offset).collect();
             let locations = content.locate(&offsets, length);
             let raw = locations[0].raw.start..locations[locations.len() - 1].raw.end;
-            let bytes = &content.bytes()[..length];
-            let resume = describe(bytes, starts, &locations, progress.plain_lines, &context);
+            let written = &content.bytes()[..length];
+            let bytes = joined.as_ref().map_or(written, |text| &text[..length]);
+            let resume = describe(written, starts, &locations, progress.plain_lines, &context);
             let block = Block {
                 file: file.clone(),
                 first_record,
                 bytes,
+                written: joined.is_some().then_some(written),
                 spans: &spans,
                 context: &context,
                 raw,
@@ -250,6 +260,7 @@ pub fn follow_excerpt(
             summary.blocks += 1;
             summary.ends_in_record |= progress.is_cut;
             summary.ends_in_record |= is_last_block
+                && progress.runs.last().is_none_or(|run| run.start + run.text.len() < length)
                 && spans.last().is_some_and(|last| {
                     framer.breaks_off(last.of(bytes), &content.bytes()[last.start as usize..])
                 });

@@ -24,6 +24,7 @@ pub struct BlockReader {
 struct Framed {
     spans: Vec<Span>,
     resume: Vec<u8>,
+    joined: Option<Vec<u8>>,
     context: Context,
 }
 
@@ -74,16 +75,17 @@ impl Framed {
         let owned = resume.owned_indexes(info);
         let Head { mut framer, plain_lines, time, .. } = resume.head;
         self.spans.clear();
-        let mut envelopes = Default::default();
+        let (mut envelopes, mut runs) = Default::default();
         if plain_lines {
             framing::split_lines(bytes, framer.line_end, &mut self.spans);
         } else {
-            envelopes = framer.frame_block(bytes, info.records as usize, &mut self.spans);
+            (envelopes, runs) = framer.frame_block(bytes, info.records as usize, &mut self.spans);
         }
         if self.spans.len() != info.records as usize {
             return Err(ReadError::Damaged("the block's records are not those that were indexed".into()));
         }
 
+        self.joined = framing::joined(bytes, &runs);
         self.resume.clone_from(&info.resume);
         let mut time = TimeRules::new(time, info.file.version.modified)?;
         let (habits, time_habits) = resume.habits;
@@ -104,7 +106,8 @@ impl Framed {
         Ok(Block {
             file: info.file.clone(),
             first_record: info.first_record,
-            bytes,
+            bytes: self.joined.as_deref().unwrap_or(bytes),
+            written: self.joined.is_some().then_some(bytes),
             spans: &self.spans,
             context: &self.context,
             raw: info.raw.clone(),

@@ -227,6 +227,17 @@ impl Layout {
         }
     }
 
+    /// The setting of `format` that gives it, where one may be needed.
+    pub fn format_name(&self) -> Option<&str> {
+        match self {
+            Self::Lines { only } => only.as_deref(),
+            Self::Columns(header) => HEADER_FORMATS.get(usize::from(header.format)).map(|it| it.name),
+            Self::ModSecurity => Some(modsecurity::NAME),
+            Self::AzureFlows(_) => Some(AZURE_FLOW),
+            _ => self.is_json().then_some(JSON),
+        }
+    }
+
     #[inline]
     pub fn is_cloudwatch(&self) -> bool {
         matches!(self, Self::CloudWatch(_) | Self::CloudWatchWithoutEnvelope)

@@ -13,6 +13,7 @@ mod json_tokens;
 mod modsecurity;
 mod oversized;
 mod page;
+mod pieces;
 mod quoted;
 mod unclosed;
 mod xml;
@@ -32,6 +33,7 @@ use crate::text::vector::each_sparse;
 pub(crate) use batch::may_be_batch;
 pub(crate) use json::members;
 pub(crate) use oversized::Oversized;
+pub(crate) use pieces::{Run, joined};
 use unclosed::Unclosed;
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
@@ -56,6 +58,8 @@ pub(crate) struct Progress {
     pub plain_lines: bool,
     pub envelopes: Envelopes,
     pub asides: Vec<Aside>,
+    /// The records in them lie in the [`joined`] text.
+    pub runs: Vec<Run>,
     /// The last record is what was left of a list of JSON records, which breaks off in it.
     pub ends_in_broken_list: bool,
     /// The bytes end inside a document, whatever records its remains have given.
@@ -93,6 +97,7 @@ impl Default for Progress {
             plain_lines: true,
             envelopes: Envelopes::default(),
             asides: Vec::new(),
+            runs: Vec::new(),
             ends_in_broken_list: false,
             is_cut: false,
             is_cut_in_list: false,
@@ -374,9 +379,32 @@ impl Framer {
         // The first edition gives up at a depth, which differs from bracket to bracket.
         let unclosed = (self.edition.has(Change::JsonOfAnySize)).then_some(&progress.unclosed);
         let window = Window { bytes, is_whole, line_end: self.line_end, edition: self.edition, unclosed };
+        let joins_pieces = self.edition.has(Change::JoinedPieces) && self.line_end == b'\n';
         while progress.position < cut.max(progress.seen_to) {
             if progress.position == bytes.len() {
                 return is_whole;
+            }
+            if joins_pieces && self.is_between_lines() {
+                match pieces::run_at(window, progress.position) {
+                    Ok(None) => {}
+                    Ok(Some(run)) if progress.may_grow && run.may_go_on && run.start >= progress.seen_to => {
+                        (progress.held_from, progress.position) = (Some(run.start), bytes.len());
+                        return true;
+                    }
+                    Ok(Some(run)) => {
+                        let first = spans.len();
+                        split_lines(&run.text, b'\n', spans);
+                        for span in &mut spans[first..] {
+                            *span = Span::new(run.start + span.start as usize, run.start + span.end as usize);
+                        }
+                        progress.position += run.text.len();
+                        progress.seen_to = progress.seen_to.max(progress.position);
+                        (progress.plain_lines, progress.is_cut) = (false, progress.is_cut || run.is_cut);
+                        progress.runs.push(run);
+                        continue;
+                    }
+                    Err(NeedMore) => return false,
+                }
             }
             if let Some((record, next)) = self.plain_line(window, progress.position) {
                 spans.push(record);
@@ -458,6 +486,15 @@ impl Framer {
         }
     }
 
+    #[inline]
+    fn is_between_lines(&self) -> bool {
+        match self.layout {
+            Layout::Lines { .. } | Layout::Rows(_) => true,
+            Layout::Json | Layout::Batch(_) => !self.json.is_in_list(),
+            _ => false,
+        }
+    }
+
     pub fn is_in_list(&self) -> bool {
         self.json.is_in_list() || matches!(&self.layout, Layout::AzureFlows(nesting) if nesting.is_inside())
     }
@@ -479,17 +516,22 @@ impl Framer {
     }
 
     /// Frames a block again. What follows its last record may be cut anywhere, so that is dropped.
-    pub fn frame_block(&mut self, bytes: &[u8], records: usize, spans: &mut Vec<Span>) -> Envelopes {
+    pub fn frame_block(
+        &mut self,
+        bytes: &[u8],
+        records: usize,
+        spans: &mut Vec<Span>,
+    ) -> (Envelopes, Vec<Run>) {
         let (was_indexed_with_envelopes, mut progress) =
             (matches!(self.layout, Layout::CloudWatch(_)), Progress::default());
         self.frame(bytes, bytes.len(), true, &mut progress, spans);
         spans.truncate(records);
         if self.layout.is_cloudwatch() && !was_indexed_with_envelopes {
             self.layout = Layout::CloudWatchWithoutEnvelope;
-            return Envelopes::default();
+            return (Envelopes::default(), progress.runs);
         }
         progress.envelopes.truncate(records);
-        progress.envelopes
+        (progress.envelopes, progress.runs)
     }
 
     /// A short cut for what `step` gives nearly always: a line that is a record, and where the next starts.

@@ -31,6 +31,8 @@ pub struct Block<'a> {
     pub(crate) file: Arc<FileRef>,
     pub(crate) first_record: u64,
     pub(crate) bytes: &'a [u8],
+    /// None if `bytes` are as the file has them.
+    pub(crate) written: Option<&'a [u8]>,
     pub(crate) spans: &'a [Span],
     pub(crate) context: &'a Context,
     pub(crate) raw: Range<u64>,
@@ -46,6 +48,11 @@ impl<'a> Block<'a> {
     #[inline]
     pub fn bytes(&self) -> &'a [u8] {
         self.bytes
+    }
+
+    /// As [`Self::bytes`] and of the same length, but with a container's split lines still in pieces, as the file has them.
+    pub fn written(&self) -> &'a [u8] {
+        self.written.unwrap_or(self.bytes)
     }
 
     /// To be stored and handed back to [`crate::BlockReader::open`]. Often empty; always so on a reopened
@@ -136,6 +143,7 @@ impl<'a> Block<'a> {
         OwnedBlock {
             info: self.info(TimeRange::EMPTY),
             bytes: self.bytes.to_vec(),
+            written: self.written.map(<[u8]>::to_vec),
             spans: self.spans.to_vec(),
             context: self.context.clone(),
             sidecar: self.sidecar.to_vec(),
@@ -158,6 +166,7 @@ impl<'a> Block<'a> {
 pub struct OwnedBlock {
     pub(crate) info: BlockInfo,
     pub(crate) bytes: Vec<u8>,
+    pub(crate) written: Option<Vec<u8>>,
     pub(crate) spans: Vec<Span>,
     pub(crate) context: Context,
     pub(crate) sidecar: Vec<u8>,
@@ -169,6 +178,7 @@ impl OwnedBlock {
             file: self.info.file.clone(),
             first_record: self.info.first_record,
             bytes: &self.bytes,
+            written: self.written.as_deref(),
             spans: &self.spans,
             context: &self.context,
             raw: self.info.raw.clone(),

@@ -8,6 +8,7 @@ pub(crate) mod nodes;
 pub(crate) mod ports;
 pub(crate) mod schemas;
 pub(crate) mod spaced_bytes;
+mod variants;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::sync::LazyLock;
@@ -255,14 +256,22 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn is_decoded(&self) -> bool {
         let table = self.view().table;
-        self.has_readings() || !table.wrappers.is_empty() || !table.doubtful.is_empty()
+        self.has_readings()
+            || !table.wrappers.is_empty()
+            || !table.doubtful.is_empty()
+            || self.may_have_variants()
     }
 
-    /// Whether a condition holds with nothing decoded beyond what the record's format prescribes.
-    ///
+    /// Whether a condition holds with nothing decoded beyond what the record's format prescribes, or in one of the record's
+    /// [`variants`].
+    pub fn holds_as_written(&self, mut holds: impl FnMut(&Record<'_>) -> bool) -> bool {
+        self.holds_undecoded(&mut holds)
+            || self.holds_in_a_variant(|it| holds(it) || it.holds_undecoded(&mut holds))
+    }
+
     /// A wrapped record's fields count, but cannot excuse a name before them that meets the condition by itself.
     /// A name that a shipper and its line share may be meant for either, so the condition is tried with each alone.
-    pub fn holds_as_written(&self, mut holds: impl FnMut(&Record<'_>) -> bool) -> bool {
+    fn holds_undecoded(&self, mut holds: impl FnMut(&Record<'_>) -> bool) -> bool {
         // The parse is shared, and must have the readings.
         let view = self.view();
         let as_written = |wrapped| Self { is_as_written: true, wrapped, ..self.clone() };

@@ -14,15 +14,17 @@ pub(crate) struct Located {
     pub standing: Standing,
     /// A setting, the format, the line's start or a usual field gave it. Any other may be a date that the line mentions.
     pub is_in_its_place: bool,
+    /// It stands right after a word or two, which may be a host and a program or the start of a sentence.
+    pub follows_words: bool,
 }
 
 impl Located {
     pub fn in_its_place(written: Written) -> Self {
-        Self { written, standing: Standing::Own, is_in_its_place: true }
+        Self { written, standing: Standing::Own, is_in_its_place: true, follows_words: false }
     }
 
     pub fn elsewhere(written: Written, standing: Standing) -> Self {
-        Self { written, standing, is_in_its_place: false }
+        Self { written, standing, is_in_its_place: false, follows_words: false }
     }
 }
 
@@ -102,6 +104,7 @@ pub(crate) enum Guess {
     InProse,
     DateFromProse,
     InId,
+    LongBeforeItsFile,
 }
 
 impl From<Guess> for TimeDoubt {
@@ -135,6 +138,9 @@ impl From<Guess> for TimeDoubt {
             }
             Guess::InId => {
                 "a line's only date may be a part of an ID; if it is none, set the source's time_format"
+            }
+            Guess::LongBeforeItsFile => {
+                "a date after some words lies long before its file landed, and may be a mention; if it is none, set the source's time_format"
             }
             Guess::HalfOfDay => "a word after a time is not understood, and may mean the afternoon",
             Guess::OneOfSeveral => "a record holds a list of events, and has the time of the last",

@@ -39,7 +39,9 @@ fn after_id<'a>(line: &'a [u8], written: Written, rules: &TimeRules) -> Option<&
     let is_word = |byte: &u8| byte.is_ascii_alphanumeric();
     // Loggers join their time to the level.
     let is_part = |word: Option<&[u8]>| word.is_some_and(|it| !it.is_empty() && !is_level(it));
-    let is_joined = matches!(before, [rest @ .., joiner] if JOINERS.contains(joiner) && is_part(rest.rsplit(|it| !is_word(it)).next()))
+    let most = if rules.edition.has(Change::IdsWithSeveralJoiners) { before.len() } else { 1 };
+    let joiners = before.iter().rev().take(most).take_while(|it| JOINERS.contains(it)).count();
+    let is_joined = joiners > 0 && is_part(before[..before.len() - joiners].rsplit(|it| !is_word(it)).next())
         || matches!(after, [joiner, rest @ ..] if JOINERS.contains(joiner) && is_part(rest.split(|it| !is_word(it)).next()));
     let end = after.iter().take_while(|it| is_word(it) || JOINERS.contains(it)).count();
     let rest = &after[end..];

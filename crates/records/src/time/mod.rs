@@ -45,7 +45,7 @@ const NANOS_PER_SECOND: i64 = 1_000_000_000;
 pub(crate) struct TimeSettings {
     pub field: Option<String>,
     pub format: Option<String>,
-    zone: Option<String>,
+    pub zone: Option<String>,
     /// From the source's settings, or else learnt from the file.
     pub date_order: Option<DateOrder>,
 }

@@ -19,14 +19,19 @@ pub(crate) fn weigh(
 ) -> Located {
     let (before, rest) = line.split_at(start);
     let is_in_its_place = !before.iter().any(u8::is_ascii_alphanumeric) || rules.by_layout(rest).is_some();
-    let found = Located { written, standing, is_in_its_place };
-    if rules.edition.lacks(Change::DatesInProse)
-        || !is_in_prose(before, rest, rules)
-        || rules.by_layout(rest).is_some()
-        || is_beside_level(line, start)
-        || is_named(before)
-    {
+    let found = Located { written, standing, is_in_its_place, follows_words: false };
+    let words = if rules.edition.has(Change::DatesInProse) { words_before(before) } else { 0 };
+    if words == 0 || rules.by_layout(rest).is_some() || is_beside_level(line, start) || is_named(before) {
         return found;
+    }
+    // A host and a program may stand before a line's own date, and then a message follows it.
+    let is_text = |it: &u8| it.is_ascii_alphanumeric() || !it.is_ascii();
+    if words <= 2 && scan(rest, rules.edition).is_some_and(|(_, end)| rest[end..].iter().any(is_text)) {
+        let last = unopened(before).trim_ascii_end().last();
+        return Located {
+            follows_words: last.is_some_and(|it| it.is_ascii_alphabetic() || !it.is_ascii()),
+            ..found
+        };
     }
     let is_labelled = matches!(found.standing, Standing::Labelled);
     Located { standing: Standing::InProse { is_labelled }, ..found }
@@ -47,8 +52,8 @@ fn is_named(before: &[u8]) -> bool {
     }
 }
 
-/// A date is in no prose if it starts a cell, or stands before a message and after no more words than a host and a program.
-fn is_in_prose(before: &[u8], rest: &[u8], rules: &TimeRules) -> bool {
+/// None count before a date that starts a cell.
+fn words_before(before: &[u8]) -> usize {
     const CELL_MARKS: &[u8] = b",;|\t";
     let before = unopened(before);
     let unspaced = before.strip_suffix(b" ").unwrap_or(before);
@@ -57,14 +62,9 @@ fn is_in_prose(before: &[u8], rest: &[u8], rules: &TimeRules) -> bool {
     let is_word = |word: &&[u8]| {
         word.len() > 1 && word.iter().all(|it| it.is_ascii_alphabetic() || !it.is_ascii()) && !is_level(word)
     };
-    let has_message = || {
-        let is_text = |it: &u8| it.is_ascii_alphanumeric() || !it.is_ascii();
-        scan(rest, rules.edition).is_some_and(|(_, end)| rest[end..].iter().any(is_text))
-    };
-    !starts_cell
-        && match before.split(|it| *it == b' ' || CELL_MARKS.contains(it)).filter(is_word).count() {
-            0 => false,
-            1 | 2 => !has_message(),
-            _ => true,
-        }
+    if starts_cell {
+        0
+    } else {
+        before.split(|it| *it == b' ' || CELL_MARKS.contains(it)).filter(is_word).count()
+    }
 }

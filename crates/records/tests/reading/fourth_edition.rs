@@ -152,7 +152,6 @@ fn an_id_in_the_first_cell_does_not_beat_a_time_that_the_line_states() {
 #[test]
 fn a_date_in_a_header_a_cell_or_a_field_stays_sure() {
     for line in [
-        "alpha DATE up",
         "alpha sshd[7]: DATE up",
         "prod web DATE INFO up",
         "[my own tag] DATE up",
@@ -242,11 +241,14 @@ fn the_shortest_deflate_after_text_may_hide_lines_and_noise_does_not() {
 }
 
 #[test]
-fn a_date_after_a_host_and_a_program_is_the_lines_own() {
-    let outcome =
-        read("alpha sshd 2020-01-01 00:00:00 refused ann\nalpha sshd 2020-01-01 00:30:00 refused bob\n");
-    let expected = ["2020-01-01T00:00:00Z", "2020-01-01T00:30:00Z"].map(|it| (time(it), false));
-    assert_eq!(Vec::from_iter(outcome.records.iter().map(dated)), expected);
+fn a_date_after_a_host_and_a_program_is_the_lines_own_and_sure_unless_it_is_long_past() {
+    for (hour, is_guessed) in [("2026-12-31T23", false), ("2020-01-01T00", true)] {
+        let written = hour.replace('T', " ");
+        let outcome =
+            read(format!("alpha sshd {written}:00:00 refused ann\nalpha sshd {written}:30:00 refused bob\n"));
+        let expected = ["00", "30"].map(|it| (time(&format!("{hour}:{it}:00Z")), is_guessed));
+        assert_eq!(Vec::from_iter(outcome.records.iter().map(dated)), expected);
+    }
 }
 
 #[test]
@@ -302,7 +304,7 @@ fn a_date_in_a_message_is_as_sure_as_in_the_bare_line() {
         ("DATE ann set the limit", false),
         ("[DATE] ann set the limit", false),
         ("INFO [main] DATE ann set the limit", false),
-        ("alpha sshd DATE refused ann", false),
+        ("alpha sshd DATE refused ann", true),
     ] {
         let line = line.replace("DATE", "2020-01-01 00:00:00");
         let wrapped = format!(r#"{{"msg":"{line}"}}"#);

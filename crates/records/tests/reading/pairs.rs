@@ -44,7 +44,7 @@ fn a_date_between_two_words_and_more_is_a_mention_or_follows_a_host_and_a_progra
     let of_purge = |user| format!("purged through {date} by {user}");
     assert_eq!(with_header("purged", "through", "by ann"), of_purge("ann"));
     let record = one(of_purge("ann"));
-    assert_eq!((record.time, record.time_is_guessed), (time("2020-01-01T00:00:00Z"), false));
+    assert_eq!((record.time, record.time_is_guessed), (time("2020-01-01T00:00:00Z"), true));
 }
 
 #[test]

@@ -244,7 +244,10 @@ impl Draft<'_> {
                     overtaken.push(new.file.id);
                     break;
                 };
-                if let Share::Lines { taken, .. } = take.share {
+                // Another reading may have cut one of the new records into several.
+                if let Share::Lines { taken, .. } = take.share
+                    && old.facts.reading == new.facts.reading
+                {
                     lines_taken += taken;
                 }
                 require(is_accounted_for(&old, &take.share, new, self.source(take.source)?), DROPS_A_LINE)?;

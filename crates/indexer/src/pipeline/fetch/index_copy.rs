@@ -59,7 +59,7 @@ impl IndexCopy {
 
 /// `None` if it is not as it was indexed.
 pub(crate) async fn open(index: &Reader, block: &Candidate) -> Result<Option<Vec<u8>>, ReadError> {
-    text_from(index, block, |block| Some(block.bytes().to_vec())).await
+    text_from(index, block, |block| Some(block.written().to_vec())).await
 }
 
 /// Likewise, with only the row's own records.

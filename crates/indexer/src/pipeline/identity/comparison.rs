@@ -3,6 +3,7 @@
 //! Growth, a rename and compression are settled by marks alone. Records are hashed only when a gone text is in reach.
 
 mod appended;
+mod as_read;
 mod joined;
 mod rewritten;
 mod spent;
@@ -704,7 +705,8 @@ impl Comparison<'_> {
         }
         // Replaced versions are compared with all of it.
         let is_replacing = self.subject.source.settings.overwrites == Overwrites::Replace;
-        let mut lines = self.lines(if is_replacing { 0 } else { self.plan.old_bytes }).await?;
+        let from = if is_replacing { 0 } else { self.plan.old_bytes };
+        let mut lines = self.lines(from).await?;
         lines.survey.take_start(self.plan.old_bytes, &[]);
         lines.survey.take_numbers(&self.plan.taken);
         let times = times_of(&lines.survey.lines);
@@ -736,7 +738,7 @@ impl Comparison<'_> {
         let mut outcome = Outcome::Index;
         for (.., id) in order.into_iter().rev() {
             let Some(at) = self.position(|it| it.entry.file.id == id) else { continue };
-            if self.take_from(at, &mut lines, times).await? == Outcome::Wait {
+            if self.take_as_read(at, (&mut lines, from), times).await? == Outcome::Wait {
                 outcome = Outcome::Wait;
             }
         }
@@ -764,7 +766,7 @@ impl Comparison<'_> {
         };
         let mut lines = self.lines(0).await?;
         let times = times_of(&lines.survey.lines);
-        self.take_from(at, &mut lines, times).await?;
+        self.take_as_read(at, (&mut lines, 0), times).await?;
         self.plan.taken.sort_unstable();
         self.plan.has_saved_tail &= lines.whole.1.bytes >= self.plan.old_bytes;
         self.plan.marks.extend(Some(lines.whole.1).filter(|it| it.bytes > 0));
@@ -772,7 +774,10 @@ impl Comparison<'_> {
     }
 
     async fn lines(&self, from: u64) -> Result<Lines, ReadError> {
-        let surveyor = Surveyor { from, ..self.surveyor() };
+        self.lines_by(Surveyor { from, ..self.surveyor() }).await
+    }
+
+    async fn lines_by(&self, surveyor: Surveyor) -> Result<Lines, ReadError> {
         let open = self.survey(Surveyor { is_open: true, ..surveyor.clone() }).await?;
         let whole = (open.records, open.mark);
         if surveyor.is_open || !open.is_unfinished {

@@ -196,6 +196,16 @@ impl Survey {
         Self { is_taken: vec![false; lines.len()], lines, ..Self::default() }
     }
 
+    /// Their numbers, sorted.
+    pub fn taken(&self) -> Vec<u64> {
+        self.lines
+            .iter()
+            .zip(&self.is_taken)
+            .filter(|(_, is_taken)| **is_taken)
+            .map(|(it, _)| it.number)
+            .collect()
+    }
+
     pub fn has_free_records(&self) -> bool {
         self.is_taken[..self.ends.len()].contains(&false)
     }

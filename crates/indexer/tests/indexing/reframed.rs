@@ -1,0 +1,68 @@
+//! A version shares lines with an earlier one that another release, or other settings, cut into other records.
+
+use std::path::Path;
+
+use spoor_catalog::FIFTH;
+use spoor_model::{CopyPolicy, LineEnd, ReadSettings, SourceSettings};
+
+use crate::cluster::{Cluster, LOGS};
+use crate::format_5::{in_format, replace_node};
+use crate::shown::shown;
+use crate::surveys::skip_last_pass;
+
+fn copying(read: ReadSettings) -> SourceSettings {
+    SourceSettings { read: ReadSettings { copy: CopyPolicy::Always, ..read }, ..Default::default() }
+}
+
+async fn begin(cluster: &Cluster, unit: fn(u64) -> String, read: ReadSettings) {
+    cluster.add_rule("evil").await;
+    cluster.node().indexer.add_source("logs", LOGS, copying(read)).await.unwrap();
+    cluster.put("export", String::from_iter((0..5).map(unit))).await;
+    cluster.settle().await;
+}
+
+/// Units 2 to 4 are in both versions.
+async fn assert_slides(cluster: &Cluster, unit: fn(u64) -> String, records_of_a_unit: usize) {
+    let paged = async || cluster.alerts().await.iter().filter(|(.., is_historical)| !is_historical).count();
+    let before = paged().await;
+    cluster.put("export", String::from_iter((2..7).map(unit))).await;
+    cluster.settle().await;
+    let text = String::from_iter(shown(cluster, Path::new("")).await.lines.into_iter().map(|it| it.1));
+    for number in 0..7 {
+        assert_eq!(text.matches(&format!("unit{number}")).count(), records_of_a_unit, "{number} in {text}");
+    }
+    assert_eq!(paged().await - before, 2 * records_of_a_unit);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_slides_before_the_upgrade_has_read_it_shows_and_pages_no_line_twice() {
+    // No survey finds these, so the file keeps its reading while the last pass is skipped.
+    let returns = |number| {
+        ["\r", "\r", "\n"].map(|end| format!("2026-03-01T10:00:0{number}Z evil unit{number}{end}")).concat()
+    };
+    let mut cluster = in_format(FIFTH).await;
+    begin(&cluster, returns, Default::default()).await;
+    assert_eq!(cluster.ledger().await["export"], Ok(5));
+    skip_last_pass(&cluster).await;
+    replace_node(&mut cluster).await;
+    cluster.settle().await;
+    assert_slides(&cluster, returns, 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_does_one_whose_source_has_new_settings() {
+    let entry = |number| format!("2026-03-01 10:00:0{number} failed\n\tat evil unit{number}\n");
+    let returns = |number| format!("2026-03-01T10:00:0{number}Z evil unit{number}\rprogress {number}\n");
+    let ending = |end| ReadSettings { line_end: Some(end), ..Default::default() };
+    let in_paris = ReadSettings { timezone: Some("Europe/Paris".into()), ..Default::default() };
+    for (unit, before, after) in [
+        (entry as fn(u64) -> String, Default::default(), in_paris),
+        (returns, ending(LineEnd::Lf), ending(LineEnd::Cr)),
+        (returns, ending(LineEnd::Cr), ending(LineEnd::Lf)),
+    ] {
+        let cluster = Cluster::of(1).await;
+        begin(&cluster, unit, before).await;
+        cluster.node().indexer.update_source("logs", copying(after)).await.unwrap();
+        assert_slides(&cluster, unit, 1).await;
+    }
+}
