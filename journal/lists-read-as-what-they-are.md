@@ -35,8 +35,8 @@ A reserve is an entry that is neither an indicator nor a key, so no stored type 
 of 0.5.0 read it and do nothing with it, so it need not wait for format 7. A reserve is written only where a statement can
 outlast the first: in STIX, in MISP and across appended files.
 
-Appending STIX or MISP now reads the stored rows, to find earlier versions. The list keeps no record of what was withdrawn,
-so an earlier version that is appended after its revocation is listed again.
+Appending STIX or MISP now reads the stored rows, to find earlier versions. The first draft kept no record of what was withdrawn,
+so an earlier version that was appended after its revocation came back. A withdrawal is now a reserve too.
 
 ## Updates that are overtaken
 

@@ -215,7 +215,7 @@ impl List {
 
     /// When the last entries expire, unless a file is added first.
     pub fn last_expiry(&self) -> Option<Timestamp> {
-        self.expiry_of(Second::of(self.updated_at), None).filter(|_| !self.parts.is_empty())
+        self.expiry_of(Second::of(self.updated_at), None).filter(|_| self.entries() > 0)
     }
 
     /// Says so if it has no entry, or has come within a quarter of its time of that.

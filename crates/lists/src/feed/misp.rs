@@ -77,9 +77,12 @@ fn read_item(piece: &mut Piece, text: &str, is_in_deleted: bool, context: &Conte
     let Some(value) = item.value.as_str().map(str::trim).filter(|it| !it.is_empty()) else { return };
     if is_deleted || version.is_some_and(|it| !versions.stands(&it)) {
         piece.withdrawn += 1;
-        return;
+        if version.is_some_and(|it| versions.is_latest(&it)) {
+            piece.keep_withdrawal();
+        }
+    } else {
+        add_value(piece, &item.kind, value);
     }
-    add_value(piece, &item.kind, value);
     piece.end_object(first, || row_of(text));
 }
 

@@ -7,7 +7,7 @@ use indexmap::{IndexMap, IndexSet};
 use serde_json::{Map, Value};
 use spoor_model::Timestamp;
 use spoor_query::shapes::with_plain_ampersands;
-use spoor_query::{FeedEntry, Indicator, Rejected};
+use spoor_query::{FeedEntry, Indicator, Rejected, Target};
 
 use super::FeedOptions;
 use super::value::{Read, parse};
@@ -171,6 +171,16 @@ impl Piece {
             self.withdrawn += self.entries.drain(first..).count() as u64;
         }
         self.entries[first..].iter_mut().for_each(|entry| entry.valid_until = valid_until);
+    }
+
+    /// Stores an object that lists nothing any more, so that an earlier version which is appended later says nothing.
+    /// It is a reserve for a value that no indicator has.
+    pub(super) fn keep_withdrawal(&mut self) {
+        self.push(
+            Indicator { text: String::new(), target: Target::Word(String::new()), doubt: None },
+            false,
+            false,
+        );
     }
 
     fn give_row(&mut self, first: usize, row: &Value) {

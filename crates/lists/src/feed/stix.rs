@@ -74,6 +74,9 @@ fn read_object(piece: &mut Piece, text: &str, context: &Context<'_>) {
         read => read.and_then(Result::ok),
     };
     piece.limit(first, valid_until, context.options.now);
+    if piece.entries.len() == first && version.is_some_and(|it| versions.is_latest(&it)) {
+        piece.keep_withdrawal();
+    }
     piece.end_object(first, || row_of(text));
 }
 

@@ -108,8 +108,12 @@ impl Versions {
 
     /// Of an object in the file.
     pub fn stands(&self, version: &Version) -> bool {
-        !version.withdraws()
-            && (!version.has_id || self.latest.get(&version.object).is_none_or(|it| *it <= version.rank))
+        !version.withdraws() && (!version.has_id || self.is_latest(version))
+    }
+
+    /// False for an object with no ID.
+    pub fn is_latest(&self, version: &Version) -> bool {
+        version.has_id && self.latest.get(&version.object).is_none_or(|it| *it <= version.rank)
     }
 
     /// How the file's latest version of a stored object compares with the stored one, if the file has any.

@@ -122,7 +122,7 @@ impl Difference {
         let found: Vec<Vec<_>> = pieces.par_iter().map(|it| it.entries.iter().map(find).collect()).collect();
         for (mut piece, found) in pieces.into_iter().zip(found) {
             for (entry, (found, kind)) in std::mem::take(&mut piece.entries).into_iter().zip(found) {
-                if !self.likeness.kinds.contains(kind) {
+                if !self.likeness.kinds.contains(kind) && Roles::of(&entry) != Roles::RESERVE {
                     self.likeness.kinds.insert(kind.to_owned());
                 }
                 self.add_statement(entry, found);

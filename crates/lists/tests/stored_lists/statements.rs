@@ -11,10 +11,11 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 use spoor_catalog::{Command, RegisterUpdate};
 use spoor_lists::{Limits, Rank, Update};
+use spoor_model::Timestamp;
 
 use crate::{Rig, watched};
 
-const HOUR: Duration = Duration::from_hours(1);
+const MINUTE: Duration = Duration::from_mins(1);
 
 fn appended() -> Update {
     Update { append: true, ..watched() }
@@ -32,12 +33,12 @@ impl Rig {
         keys.chain(indicators).collect()
     }
 
-    fn report(&self, id: u32, address: u32, hours: u32) -> serde_json::Value {
+    fn report(&self, id: u32, address: u32, minutes: u32) -> serde_json::Value {
         json!({
             "type": "indicator",
             "id": format!("indicator--{id}"),
             "pattern": format!("[ipv4-addr:value = '10.0.0.{address}']"),
-            "valid_until": self.environment.now().plus(HOUR * hours - HOUR / 2),
+            "valid_until": self.environment.now().plus(MINUTE * minutes - MINUTE / 2),
         })
     }
 }
@@ -48,15 +49,13 @@ async fn appending_files_equals_adding_them_as_one_then_and_as_time_passes() {
     for round in 0..40 {
         let (apart, whole) = (Rig::start(Limits::default()).await, Rig::start(Limits::default()).await);
         let (header, mut all) = (["email,boss,team\n", ""][round % 2], String::new());
-        let mut revoked = BTreeSet::new();
-        for file in 0..3 {
+        for _ in 0..3 {
             let mut statement = |_| {
                 let [a, b, c] = [(); 3].map(|()| random.random_range(0..4));
                 let (id, mut report) = (random.random_range(0..6), apart.report(0, a, b + 1));
                 report["id"] = format!("indicator--{id}").into();
-                report["modified"] = format!("2001-01-0{}T00:00:0{c}Z", file + 1).into();
-                report["revoked"] =
-                    (revoked.contains(&id) || random.random_ratio(1, 8) && revoked.insert(id)).into();
+                report["modified"] = json!(Timestamp::from_seconds(random.random_range(0..1_000_000_000)));
+                report["revoked"] = random.random_ratio(1, 8).into();
                 if header.is_empty() {
                     format!("{report}\n")
                 } else {
@@ -68,10 +67,10 @@ async fn appending_files_equals_adding_them_as_one_then_and_as_time_passes() {
             all += &text;
         }
         whole.add(&watched(), &format!("{header}{all}")).await.unwrap();
-        for hour in 0..if header.is_empty() { 5 } else { 1 } {
-            assert_eq!(apart.meaning().await, whole.meaning().await, "after {hour} hours of\n{all}");
+        for minute in 0..if header.is_empty() { 5 } else { 1 } {
+            assert_eq!(apart.meaning().await, whole.meaning().await, "after {minute} minutes of\n{all}");
             if header.is_empty() {
-                tokio::time::sleep(HOUR).await;
+                tokio::time::sleep(MINUTE).await;
             }
             apart.lists.expire().await.unwrap();
             whole.lists.expire().await.unwrap();
@@ -85,14 +84,14 @@ async fn an_indicator_stands_while_any_report_of_it_does_and_is_hunted_once() {
     let mut reports = [rig.report(1, 9, 1), rig.report(2, 9, 9), rig.report(3, 9, 3)];
     rig.add(&watched(), &json!(reports).to_string()).await.unwrap();
     let (hunted, shown) = (rig.list().last_rank(), async || rig.matches("from 10.0.0.9\n").await);
-    tokio::time::sleep(HOUR).await;
+    tokio::time::sleep(MINUTE).await;
     rig.lists.expire().await.unwrap();
     assert!(matches!(&shown().await[..], [(_, _, row)] if row.contains("indicator--2")));
     reports[1]["revoked"] = true.into();
     rig.add(&appended(), &reports[1].to_string()).await.unwrap();
     assert!(matches!(&shown().await[..], [(_, _, row)] if row.contains("indicator--3")));
     assert_eq!(rig.entries_after(hunted).await, []);
-    tokio::time::sleep(2 * HOUR).await;
+    tokio::time::sleep(2 * MINUTE).await;
     rig.lists.expire().await.unwrap();
     assert_eq!((shown().await, rig.list().entries()), (vec![], 0));
 }

@@ -355,3 +355,11 @@ fn a_control_character_hides_no_entry() {
         }
     }
 }
+
+#[test]
+fn a_chosen_word_is_one_indicator_whatever_it_holds() {
+    let account = "ann_corp.example#EXT#@tenant.example";
+    let file = format!("account,note\n{account},left\n");
+    let list = spoor_query::IndicatorList::read_columns(file.as_bytes(), &["account".into()]).unwrap();
+    assert_eq!(Vec::from_iter(list.indicators.iter().map(|it| &*it.text)), [account]);
+}
