@@ -84,6 +84,8 @@ pub(crate) fn newest(entry: &FileEntry) -> Timestamp {
     entry.time().to.min(entry.file.version.written_by())
 }
 
+pub(crate) type FileKey = (SourceId, Arc<str>);
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Outcome {
     /// The ledger holds this version, indexed or failed.

@@ -12,9 +12,10 @@ use spoor_model::{Seq, SourceId};
 use spoor_net::NodeAddress;
 use tokio::time::Instant;
 
+use super::quarantine::{Change, Fault, Quarantine};
 use super::turns::{Folder, Turns, folder_of};
 use crate::protocol::{LATE_AFTER, Lane, Lease, LeaseId, LeasedFile};
-use crate::task::{Outcome, Reason, Task};
+use crate::task::{FileKey, Outcome, Reason, Task};
 
 const MIB: u64 = 1 << 20;
 /// A fresh batch that is not full waits this long after the last one, which bounds segments a second.
@@ -46,10 +47,6 @@ const TICKS_FOR_ANOTHER_NODE: u64 = 40;
 const HALVINGS_FOR_TROUBLE: u8 = 4;
 /// A smaller batch did not fail for its size.
 const HALVED_FOR_TROUBLE_FROM: u64 = 8 * MIB;
-/// A source whose files held a thread for this long, and all in vain, is taken to hang.
-const HANGS_AFTER: Duration = Duration::from_secs(20);
-/// Sources that hang get one thread in this many, and at least one.
-const THREADS_PER_PROBE: u64 = 4;
 /// A file that changes is indexed again whole. Resting it between versions keeps a large log that never
 /// stops growing from taking a core.
 const REST_WORK_PER_SECOND: u64 = 16 * MIB;
@@ -60,8 +57,6 @@ const TICKS_FOR_A_TURN: u64 = 60;
 impl Lane {
     pub const ALL: [Self; 2] = [Self::Fresh, Self::Bulk];
 }
-
-type FileKey = (SourceId, Arc<str>);
 
 /// The order of a lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,8 +116,8 @@ struct Held {
     /// The IDs under which the same files were leased before.
     earlier: Vec<LeaseId>,
     began: Instant,
-    /// Its lane, if it is of a source that hangs.
-    probes: Option<Lane>,
+    /// If its files are in quarantine.
+    probes: Option<(Lane, Fault)>,
     /// It has late files, and takes a thread of the fresh lane.
     catches_up: bool,
 }
@@ -150,9 +145,7 @@ pub(crate) struct LeaseQueue {
     turns_until: VecDeque<(u64, FileKey)>,
     paused: BTreeMap<Instant, Vec<FileKey>>,
     resting_until: HashMap<FileKey, Instant>,
-    /// The sources that hang, with their waiting files by lane. Those are leased one at a time until one is read.
-    hanging: BTreeMap<SourceId, [VecDeque<FileKey>; 2]>,
-    last_probed: Option<SourceId>,
+    quarantine: Quarantine,
     leases: BTreeMap<LeaseId, Held>,
     virtual_time: u64,
     virtual_times: HashMap<SourceId, u64>,
@@ -285,8 +278,8 @@ impl LeaseQueue {
             if entry.is_behind {
                 return;
             }
-            if let Some(waiting) = self.hanging.get_mut(&key.0) {
-                return waiting[entry.lane as usize].push_back(key);
+            if let Some(fault) = self.quarantine.fault_of(&key) {
+                return self.quarantine.add(key, entry.lane, fault);
             }
             entry.is_late = entry.lane == Lane::Fresh && self.ticks >= entry.late_from;
             if entry.is_late {
@@ -317,14 +310,10 @@ impl LeaseQueue {
         threads: u64,
         now: Instant,
     ) -> Option<Lease> {
-        if let Some(key) = self.next_probe(node, lane, threads) {
-            return Some(self.grant(id, Held { probes: Some(lane), ..Held::of(vec![key], now) }));
+        if let Some((fault, keys)) = self.next_probe(node, lane, threads) {
+            return Some(self.grant(id, Held { probes: Some((lane, fault)), ..Held::of(keys, now) }));
         }
-        // The least and the most work that a batch aims at.
-        let (least, most) = match lane {
-            Lane::Fresh => (self.fresh_batch_work, 2 * self.fresh_batch_work),
-            Lane::Bulk => BULK_BATCH_WORK,
-        };
+        let (least, most) = self.batch_work(lane);
         let is_ready = |queue: usize| self.is_ready(queue, lane, now);
         // Late files leave half of the fresh lane's threads free, and take the backfill's if they need more.
         let late = &self.queues[LATE];
@@ -391,38 +380,32 @@ impl LeaseQueue {
         Some(self.grant(id, Held { catches_up, ..Held::of(keys, now) }))
     }
 
-    /// Sources that hang take turns.
-    fn next_probe(&mut self, node: &NodeAddress, lane: Lane, threads: u64) -> Option<FileKey> {
-        let suits = |key: &FileKey| self.entries.get(key).is_none_or(|it| it.suits(node, self.ticks));
-        let waiting =
-            self.hanging.iter().filter(|(_, files)| files[lane as usize].front().is_some_and(suits));
-        let source =
-            waiting.map(|(source, _)| *source).min_by_key(|it| (Some(*it) <= self.last_probed, *it))?;
-        let probes = self.leases.values().filter(|held| held.probes == Some(lane));
-        if probes.count() as u64 >= (threads / THREADS_PER_PROBE).max(1) {
-            return None;
-        }
-        self.last_probed = Some(source);
-        self.hanging.get_mut(&source)?[lane as usize].pop_front()
+    /// Files that hang are tried one at a time.
+    fn next_probe(&mut self, node: &NodeAddress, lane: Lane, threads: u64) -> Option<(Fault, Vec<FileKey>)> {
+        let (entries, ticks, most) = (&self.entries, self.ticks, self.batch_work(lane).0);
+        Fault::ALL.into_iter().find_map(|fault| {
+            let held = || self.leases.values().filter(|held| held.probes == Some((lane, fault))).count();
+            if self.quarantine.is_empty(lane, fault) || held() as u64 >= Fault::leases_max(threads) {
+                return None;
+            }
+            let mut total = 0;
+            let fits = |key: &FileKey, taken: &[FileKey]| {
+                let Entry { file, batch_work_max, .. } = &entries[key];
+                total = file.task.work().saturating_add(if taken.is_empty() { 0 } else { total });
+                let has_room = fault == Fault::Fails
+                    && taken.len() < BATCH_FILES_MAX
+                    && total <= most.min(*batch_work_max);
+                entries[key].suits(node, ticks) && (taken.is_empty() || has_room)
+            };
+            Some((fault, self.quarantine.take(lane, fault, fits))).filter(|(_, keys)| !keys.is_empty())
+        })
     }
 
-    fn note_whether_sources_hang(&mut self, files: &[FileKey], outcomes: &[Outcome], took: Duration) {
-        let mut in_vain = BTreeMap::new();
-        for ((source, _), outcome) in files.iter().zip(outcomes).filter(|(_, it)| **it != Outcome::Again) {
-            *in_vain.entry(*source).or_insert(true) &= matches!(outcome, Outcome::Trouble(_));
-        }
-        for (source, in_vain) in in_vain {
-            let mut moving = Vec::new();
-            if !in_vain || took < HANGS_AFTER {
-                // What they waited for may have been the same, such as the index, so all get another chance.
-                if self.hanging.contains_key(&source) {
-                    moving.extend(std::mem::take(&mut self.hanging).into_values().flatten().flatten());
-                }
-            } else if !self.hanging.contains_key(&source) {
-                moving = self.unqueue(source);
-                self.hanging.insert(source, Default::default());
-            }
-            moving.into_iter().for_each(|key| self.enqueue(key));
+    /// The least and the most that a batch aims at.
+    fn batch_work(&self, lane: Lane) -> (u64, u64) {
+        match lane {
+            Lane::Fresh => (self.fresh_batch_work, 2 * self.fresh_batch_work),
+            Lane::Bulk => BULK_BATCH_WORK,
         }
     }
 
@@ -458,7 +441,7 @@ impl LeaseQueue {
                     && entry.file.task.reason == task.reason
                     && (is_queued || entry.is_behind)
             }
-            None => !self.resting_until.contains_key(key) && !self.hanging.contains_key(&task.source),
+            None => !self.resting_until.contains_key(key) && self.quarantine.fault_of(key).is_none(),
         };
         if !lease.files.iter().zip(&keys).all(is_free) {
             return false;
@@ -564,7 +547,10 @@ impl LeaseQueue {
         let held =
             self.leases.remove(&id).or_else(|| Some(self.leases.extract_if(.., is_overtaken).next()?.1));
         let Some(Held { files: keys, began, .. }) = held else { return Vec::new() };
-        self.note_whether_sources_hang(&keys, &outcomes, now - began);
+        let known = keys.iter().zip(&outcomes).filter(|(key, _)| self.entries.contains_key(*key));
+        let Change { blamed, mut released } = self.quarantine.note(known, now - began);
+        blamed.into_iter().for_each(|source| released.extend(self.unqueue(source)));
+        released.into_iter().for_each(|key| self.enqueue(key));
         let work: u64 =
             keys.iter().filter_map(|key| self.entries.get(key)).map(|it| it.file.task.work()).sum();
         for (key, outcome) in keys.iter().zip(&outcomes) {
@@ -663,7 +649,7 @@ impl LeaseQueue {
         self.entries.retain(|key, _| key.0 != source);
         self.virtual_times.remove(&source);
         self.busy_until.remove(&source);
-        self.hanging.remove(&source);
+        self.quarantine.forget_source(source);
         self.turns.forget_source(source);
         self.unqueue(source);
     }
@@ -960,6 +946,72 @@ mod tests {
         assert_eq!(keys(&lease_queue.lease(Lane::Fresh, LeaseId(4), 2, now).unwrap()), ["healthy"]);
         lease_queue.finish(probe.id, vec![Outcome::Done], now);
         assert_eq!((5..).map_while(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, now)).count(), 7);
+    }
+
+    /// Four threads lease and finish for five minutes. Files named `bad` fail after `hold` ticks, and others take one tick.
+    /// Gives the ticks that the last sound file took, which is offered late and after two minutes.
+    fn ticks_beside_bad_files(bad: u32, hold: u32, source: u32, reason: Reason) -> Option<u32> {
+        let (mut queue, start, mut held) = (LeaseQueue::usual(), Instant::now(), Vec::<(Lease, u32)>::new());
+        let lane = if reason == Reason::Fresh { Lane::Fresh } else { Lane::Bulk };
+        (0..bad).for_each(|n| queue.offer(example(1, &format!("bad{n}"), 40 * MIB, reason)));
+        let (offered, mut ids) = (240, (0..).map(LeaseId));
+        for tick in 0..600 {
+            let now = start + TICK * tick;
+            if tick == offered {
+                queue.offer_after(example(source, "sound", 40 * MIB, reason), LATE_AFTER);
+            }
+            for (lease, _) in held.extract_if(.., |(_, until)| *until <= tick) {
+                let outcome =
+                    |key: &str| if key == "sound" { Outcome::Done } else { Outcome::Trouble("503".into()) };
+                let news = queue.finish(lease.id, keys(&lease).into_iter().map(outcome).collect(), now);
+                if news.iter().any(|(_, outcome)| *outcome == Outcome::Done) {
+                    return Some(tick - offered);
+                }
+            }
+            held.iter().for_each(|(lease, _)| queue.renew(lease.id));
+            queue.tick(now);
+            while held.len() < 4
+                && let Some(lease) = queue.lease(lane, ids.next().unwrap(), 4, now)
+            {
+                let until = tick + if keys(&lease) == ["sound"] { 1 } else { hold };
+                held.push((lease, until));
+            }
+        }
+        None
+    }
+
+    #[test]
+    fn files_that_keep_failing_hold_up_no_other_of_any_source_or_lane() {
+        for (source, reason) in
+            [1, 2].into_iter().flat_map(|it| [(it, Reason::Fresh), (it, Reason::Historical)])
+        {
+            assert_eq!(ticks_beside_bad_files(100, 4, source, reason), Some(1), "{source}, {reason:?}");
+        }
+    }
+
+    #[test]
+    fn a_few_files_that_hang_hold_up_a_new_one_of_their_source_for_one_try_at_most() {
+        let timeout = 100;
+        assert!(ticks_beside_bad_files(4, timeout, 1, Reason::Fresh).is_some_and(|it| it <= timeout + 1));
+        assert_eq!(ticks_beside_bad_files(4, timeout, 2, Reason::Fresh), Some(1));
+    }
+
+    #[test]
+    fn failing_sources_take_turns_on_a_share_of_the_threads_until_one_recovers() {
+        let (mut queue, mut now) = (LeaseQueue::usual(), Instant::now());
+        (0..12).for_each(|n| queue.offer(example(n % 2, &n.to_string(), 200 * MIB, Reason::Historical)));
+        let mut ids = (0..).map(LeaseId);
+        let mut round = |outcome: Outcome| {
+            now += Duration::from_secs(10);
+            queue.tick(now);
+            let leases = Vec::from_iter(std::iter::from_fn(|| queue.lease(Lane::Bulk, ids.next()?, 4, now)));
+            leases.iter().for_each(|it| _ = queue.finish(it.id, vec![outcome.clone(); it.files.len()], now));
+            Vec::from_iter(leases.iter().flat_map(|it| &it.files).map(|it| it.task.source.0))
+        };
+        let rounds = [(); 5].map(|()| round(Outcome::Trouble("503".into())));
+        assert_eq!((rounds[0].len(), rounds[1].len()), (12, 12));
+        assert_eq!(rounds[2..], [[0], [1], [0]]);
+        assert_eq!([(); 2].map(|()| round(Outcome::Done).len()), [1, 11]);
     }
 
     #[test]

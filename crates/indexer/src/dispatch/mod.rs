@@ -3,6 +3,7 @@
 mod lease_queue;
 mod overdue;
 mod partners;
+mod quarantine;
 mod service;
 mod speeds;
 mod stale_files;
