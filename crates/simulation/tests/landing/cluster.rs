@@ -245,6 +245,5 @@ pub fn address_in(file: usize) -> String {
 
 /// The runtime is never dropped, since threads in lockstep wait for it.
 pub fn simulate<T>(run: impl Future<Output = T>) -> T {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    std::mem::ManuallyDrop::new(runtime.unwrap()).block_on(run)
+    std::mem::ManuallyDrop::new(crate::determinism::runtime().unwrap()).block_on(run)
 }

@@ -3,6 +3,8 @@
 
 mod bucket;
 mod cluster;
+#[path = "../../src/bin/simulate/determinism.rs"]
+mod determinism;
 mod peak;
 
 use std::sync::atomic::Ordering::Relaxed;
