@@ -31,6 +31,20 @@ whose later file could not be read. "No search finds it" was taken for "it has g
 Reading the dismissed text's own lines would be exact where the index has a copy. But the commonest erasure in a bucket dismisses a gap, which has no text, so this rule
 would be needed beside it.
 
+## Only what the text holds
+
+That was still wrong. An encoding, a format or a release changes the text of a line that stays, so the search missed it too, and its alert was wiped.
+
+The dismissal now reads the copy after all, and notes the hashes of the matches that it holds. A record is compared with a match as indexing again does it, so a text that was
+joined, split, decoded or half written counts. For a gap, the ledger already had the numbers of the alerted lines that later versions took, and those are spared.
+
+| Option | Why not |
+|---|---|
+| Note the hash of each dismissed record | A log of a billion lines with ten alerts would store 8 GB. The matches are the smaller set |
+| Read the copy under each reading that has alerted | Earlier settings are not all kept |
+| Drop the search, now that there is evidence | Two equal lines, of which one stays, would both lose their text. So would two that differ only beyond ASCII |
+| Keep the hashes in the register | It takes 1 MiB, every node holds it, and a dismissal that only accepts a gap is never carried out. They are in a blob |
+
 ## How a batch changes
 
 Overwriting the object in place would keep every name. But a backup copies each batch once, so it would have kept the text for good.

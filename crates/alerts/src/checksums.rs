@@ -1,10 +1,10 @@
 //! Lets a backup check this crate's objects.
 
-use crate::{book, counting, triage};
+use crate::{book, counting, erasure, triage};
 
 /// False for the blobs of other registers, and for the index of IDs and the spans, which are made again if they are damaged.
 pub fn blob_is_corrupt(register: &str, bytes: &[u8]) -> bool {
-    let prefixes = [counting::REGISTER, triage::PAGES_PREFIX];
+    let prefixes = [counting::REGISTER, erasure::PREFIX, triage::PAGES_PREFIX];
     (register == book::REGISTER || prefixes.iter().any(|it| register.starts_with(it)))
         && batch_is_corrupt(bytes)
 }

@@ -62,6 +62,7 @@ pub use crate::destination::{
     AddedDestination, DestinationKind, DestinationStatus, NewDestination, RetryAfterScope, Route,
     destination_names, seal_destinations,
 };
+pub use crate::erasure::{MatchFinder, OwnMatches};
 use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
 pub use crate::first_seen::{Found, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};

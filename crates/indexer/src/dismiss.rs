@@ -21,7 +21,7 @@ use crate::discovery::Lister;
 use crate::exclusions::Exclusions;
 use crate::failure::Failure;
 use crate::node::Place;
-use crate::pipeline::{digest_and_end, open};
+use crate::pipeline::{digest_and_end, open, own_matches};
 use crate::readable::can_be_read;
 use crate::recheck::tighten_gap;
 use crate::remains::Remains;
@@ -29,6 +29,8 @@ use crate::{Error, Indexer};
 
 const FILES_PER_COMMIT: usize = 1_000;
 const REQUESTS_AT_ONCE: usize = 64;
+/// The matches of each are held in memory while it is read.
+const COPIES_AT_ONCE: usize = 4;
 /// A large source, or one with a backlog, is judged by what its last listings found.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -198,7 +200,11 @@ impl Indexer {
             stream::iter(judged).map(choose).buffered(REQUESTS_AT_ONCE).try_concat().await?;
         let forgotten =
             amendments.iter().filter(|(_, change)| *change == Amend::ForgetIfGone).map(|(entry, _)| entry);
-        self.node.rules.note_dismissal(&Vec::from_iter(forgotten)).await.map_err(Error::unavailable)?;
+        let alerted = Vec::from_iter(forgotten.filter(|it| !it.alerts.is_empty()));
+        let own = stream::iter(0..alerted.len()).map(|at| own_matches(&self.node, ledger, alerted[at]));
+        let own: Vec<_> = own.buffered(COPIES_AT_ONCE).try_collect().await?;
+        let texts = Vec::from_iter(alerted.into_iter().zip(own));
+        self.node.rules.note_dismissal(&texts).await.map_err(Error::unavailable)?;
         let count = self.amend(source, stream::iter(amendments).map(Ok)).await?;
         self.excuse_as_unreadable(source, unrebuilt.into_iter().flatten().collect()).await.map(|()| count)
     }

@@ -273,6 +273,8 @@ changes! {
             Words(&[&["log"], &["stream"], &["stdout", "stderr"], &["time"]]),
         ],
         LongPastMentionsAreGuesses => [LongPastMention],
+        // What a file that stays as it is gets from this is what it had.
+        FirstTimes => [],
         PairsEndAtCrlf => [
             Forms(&["wrapper", "backslash"], Framing::Any),
             Forms(&["wrapper", "carriage-return"], Framing::Any),

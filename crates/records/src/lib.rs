@@ -61,4 +61,4 @@ pub use table::nodes::Kind;
 pub use table::path::FieldPath;
 pub use table::view::Field;
 pub use text::vector;
-pub use time::TimeDoubt;
+pub use time::{FirstTimes, TimeDoubt};

@@ -34,6 +34,7 @@ pub use self::numbering::Numbering;
 pub(crate) use self::period::{Found, JudgedPeriod, OfPeriod, PeriodAlerts, json_of, overlaps};
 pub use self::period::{FoundLine, PeriodAnswer};
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
+pub(crate) use self::reframed::MatchedTexts;
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
 pub(crate) use self::salvage::leave_traces;
 pub(crate) use self::sighting::{FirstSighting, Sighting};

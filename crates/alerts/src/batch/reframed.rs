@@ -11,7 +11,7 @@ const SORTED_BYTES: usize = 1 << 10;
 
 /// The records that one rule has matched.
 #[derive(Debug, Default)]
-pub(super) struct MatchedTexts {
+pub(crate) struct MatchedTexts {
     whole: HashSet<Arc<str>>,
     /// What no change of encoding changes of them.
     in_ascii: HashSet<String>,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::StreamExt;
 use object_store::ObjectStoreExt;
-use spoor_alerts::{AlertFilter, DestinationKind, Searched};
+use spoor_alerts::{AlertFilter, DestinationKind, OwnMatches, Searched};
 use spoor_catalog::{Command, FileEntry, FileFacts, FileFailure, FileOutcome, PublishedFile, Succession};
 use spoor_model::{FileId, FileRef, SourceSettings, TimeRange, Timestamp};
 
@@ -23,7 +23,7 @@ async fn erase(node: &Node, key: &str, rest: &str) {
 
 async fn dismiss(node: &Node, entry: &FileEntry) {
     let source = entry.file.source;
-    node.alerts.rules().note_dismissal(&[entry]).await.unwrap();
+    node.alerts.rules().note_dismissal(&[(entry, OwnMatches::without_copy(entry))]).await.unwrap();
     let as_of = node.catalog.commit(Command::Reindex { source, time: TimeRange::ALL }).await.unwrap().seq;
     node.catalog.commit(Command::CountReindexing { source, as_of, files: 0 }).await.unwrap();
     seconds(120.0).await;
@@ -187,4 +187,33 @@ async fn the_comments_on_an_erased_line_s_alert_go_too() {
     let page = cluster.bucket.get(&spoor_store::object_path(&blob)).await.unwrap().bytes().await.unwrap();
     let page = String::from_utf8_lossy(&zstd::decode_all(&page[..]).unwrap()).into_owned();
     assert!(page.contains("on all three") && !page.contains("hunter2"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_erases_no_line_that_a_later_version_has_taken_though_no_search_finds_its_text() {
+    let cluster = Cluster::new(1);
+    let (node, mut entry) = with_a_kept_line(&cluster).await;
+    entry.facts.given = vec![2];
+    dismiss(&node, &entry).await;
+    assert_eq!(erased(&node).await, [true, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_erases_the_alerts_of_its_own_records_however_they_were_cut_then() {
+    let cluster = Cluster::new(1);
+    let (node, entry) = with_a_kept_line(&cluster).await;
+    let (rules, ledger) = (node.alerts.rules(), node.catalog.confirmed_ledger().await.unwrap());
+    let own = async |number, record: String| {
+        let mut finder = rules.match_finder(&ledger, &entry).await.unwrap();
+        finder.meet(number, record.as_bytes());
+        let OwnMatches::Texts(texts) = finder.finish() else { unreachable!() };
+        texts
+    };
+    let [secret, kept] = [failure("hunter2", 1), failure("ann", 2)].map(|it| it.trim().to_owned());
+    let of_secret = own(9, secret.clone()).await;
+    assert_eq!(of_secret.len(), 1);
+    assert_ne!(own(1, kept).await, of_secret);
+    assert_eq!(own(9, format!("{{\"page\":[{secret}]}}")).await, of_secret);
+    assert_eq!(own(1, format!("{secret} and the rest of its line")).await, of_secret);
+    assert!(own(1, failure("bob", 1)).await.is_empty());
 }

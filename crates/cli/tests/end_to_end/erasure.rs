@@ -96,3 +96,41 @@ async fn an_exception_that_was_made_from_an_erased_line_goes_with_all_its_texts(
     let audited = user.search(&["*", "--source", "_audit"]).await.concat();
     assert!(audited.contains(&ids[0]) && !audited.contains("hunter2"), "{audited}");
 }
+
+/// Ten lines with this name alert, and the source gets this setting. Then the second and the ninth are erased.
+async fn erase_two_after(name: &[u8], setting: [&str; 2]) {
+    let user = User::new().await;
+    user.add_rules("id: word\nquery: denied\n").await;
+    let line = |at: u8| {
+        [format!("2026-03-01 10:00:0{at} app: n={at} denied ").into_bytes(), name.into(), b"\n".into()]
+    };
+    let log = |gone: &[u8]| Vec::from_iter((0..10).filter(|at| !gone.contains(at)).flat_map(line)).concat();
+    let reindex = async || {
+        user.ok(&["source", "reindex", "logs"]).await;
+        user.cluster.wait_until_indexed().await.unwrap();
+    };
+    user.land("app.log", log(&[])).await;
+    let mut expected = user.alerts("word", 10).await;
+    user.ok(&[&["source", "set", "logs"][..], &setting].concat()).await;
+    reindex().await;
+
+    user.land("app.log", log(&[1, 8])).await;
+    user.ok(&["source", "dismiss", "logs", "app.log"]).await;
+    reindex().await;
+    let list = async || user.json(&["alerts"]).await;
+    eventually("the erasure", async || list().await.iter().any(|it| it["raw"] == "(erased)")).await;
+    for alert in expected.iter_mut().filter(|it| [2, 9].contains(&it["record"].as_u64().unwrap())) {
+        alert["raw"] = json!("(erased)");
+    }
+    assert_eq!(list().await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_erased_lines_leave_their_alerts_though_another_encoding_has_changed_every_text() {
+    erase_two_after(b"Ren\xe9", ["--encoding", "windows-1252"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn they_leave_them_though_another_zone_has_moved_their_times() {
+    erase_two_after(b"Ann", ["--timezone", "Europe/Berlin"]).await;
+}

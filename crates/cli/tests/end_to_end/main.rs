@@ -36,6 +36,7 @@ mod spellings;
 mod subsearches;
 mod summaries;
 mod sweeps;
+mod undated;
 mod undecoded;
 mod user;
 mod watched_lists;

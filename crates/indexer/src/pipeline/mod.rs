@@ -30,7 +30,9 @@ pub(crate) use fetch::index_copy::lines_of;
 pub(crate) use fetch::input::FileInput;
 pub(crate) use fetch::origin::Origin;
 pub(crate) use fetch::splice::old_end;
-pub(crate) use identity::{BLOB_ENDED_AFTER, clue_of_name, clues_of_removed, names_from_outside};
+pub(crate) use identity::{
+    BLOB_ENDED_AFTER, clue_of_name, clues_of_removed, names_from_outside, own_matches,
+};
 pub(crate) use index::doubts::ENDS_IN_RECORD;
 pub use index::pass::BEFORE_EACH_BLOCK;
 pub use index::trial::trial_main;

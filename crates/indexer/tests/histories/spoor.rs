@@ -97,7 +97,7 @@ impl Spoor {
                                 record: raw.number,
                                 time: record.time(),
                                 time_guessed: record.time_is_guessed(),
-                                has_own_time: record.has_own_time(&info.file),
+                                has_own_time: record.has_own_time(),
                                 raw: raw.bytes.to_vec().into(),
                                 targets: vec![0],
                             });

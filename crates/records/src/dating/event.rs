@@ -1,6 +1,6 @@
 //! A record's time, and how far it can be trusted.
 
-use spoor_model::{FileRef, Timestamp};
+use spoor_model::Timestamp;
 
 use super::continuation::{self, Stated};
 use super::locate::{in_usual_place, locate};
@@ -13,8 +13,18 @@ use crate::time::{DAY, Written, in_text};
 impl Record<'_> {
     #[inline]
     pub fn time(&self) -> Timestamp {
+        let of_file = || self.context.first_times.of(self.number()).unwrap_or(self.context.time.file_time);
         // No range holds the last instant, since a range's end is left out.
-        self.found_time().value().unwrap_or(self.context.time.file_time).min(Timestamp(i64::MAX - 1))
+        self.own_time().unwrap_or_else(of_file).min(Timestamp(i64::MAX - 1))
+    }
+
+    /// None if it has the time of a version of its file.
+    #[inline]
+    fn own_time(&self) -> Option<Timestamp> {
+        match self.found_time() {
+            FoundTime::Sure(time) => Some(time),
+            found => found.value().filter(|it| found.guess().is_none() || *it != self.context.time.file_time),
+        }
     }
 
     #[inline]
@@ -32,19 +42,15 @@ impl Record<'_> {
 
     /// Whether its time comes from its text, and not from its file's date.
     #[inline]
-    pub fn has_own_time(&self, file: &FileRef) -> bool {
-        !self.is_aside()
-            && match self.time_doubt() {
-                None => true,
-                Some(TimeDoubt::FromFile) => false,
-                Some(_) => self.time() != file.version.modified,
-            }
+    pub fn has_own_time(&self) -> bool {
+        !self.is_aside() && self.own_time().is_some()
     }
 
-    /// Whether retention goes by its file's time, since its own may be the mere mention of a long past date.
+    /// Whether retention goes by its file's time, since its own is a guess and long past: the mere mention of a date, or
+    /// when it arrived in a log that still grows.
     #[inline]
     pub fn expires_with_its_file(&self) -> bool {
-        self.found_time().may_be_mention()
+        (self.found_time().may_be_mention() || self.own_time().is_none())
             && self.time() < self.context.time.file_time.minus(Timestamp::GUESS_MARGIN)
     }
 

@@ -25,4 +25,6 @@ pub use read::{
     FileSummary, Following, ReadOptions, check_settings, follow_excerpt, follow_file, loose_file, read_file,
 };
 pub use reopen::BlockReader;
-pub use resume::{SectionSum, is_asides, narrow, needs_sidecar, own_numbers, own_records, section_sums};
+pub use resume::{
+    SectionSum, first_times_in, is_asides, narrow, needs_sidecar, own_numbers, own_records, section_sums,
+};

@@ -1,7 +1,7 @@
 //! Streaming a whole file as blocks at indexing time.
 
 use std::io::{BufRead, BufReader, Read};
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -88,6 +88,8 @@ pub struct Following<'a> {
     /// The text of the blocks of asides of the file that the input is a copy of. Any that the copy lacks are given too.
     /// It is read only after all of the input, and its errors are the caller's to notice.
     pub earlier_asides: Option<&'a mut dyn Read>,
+    /// Given a record's number and its place in the text, the time of an earlier version that already had it.
+    pub first_time: Option<&'a dyn Fn(u64, Range<u64>) -> Option<Timestamp>>,
 }
 
 /// Refuses an unknown format, encoding or time zone, and a layout that is none. Call it when a source is saved.
@@ -116,7 +118,8 @@ pub fn read_file(
     options: ReadOptions,
     mut sink: impl FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
-    let following = Following { is_open: false, on_text: &mut |_| {}, earlier_asides: None };
+    let following =
+        Following { is_open: false, on_text: &mut |_| {}, earlier_asides: None, first_time: None };
     follow_file(&mut input, file, settings, options, following, &mut sink)
 }
 
@@ -139,7 +142,7 @@ pub fn follow_excerpt(
     file: Arc<FileRef>,
     settings: &ReadSettings,
     options: ReadOptions,
-    Following { is_open, on_text, earlier_asides }: Following<'_>,
+    Following { is_open, on_text, earlier_asides, first_time: arrival }: Following<'_>,
     sink: &mut dyn FnMut(&Block<'_>) -> ControlFlow<()>,
 ) -> Result<FileSummary, ReadError> {
     formats::check_name(settings.format.as_deref())?;
@@ -232,6 +235,16 @@ pub fn follow_excerpt(
             let (records, sections) =
                 ((text, &spans[..], first_record), starts.iter().map(|it| it.records_before));
             carry.pass_through(&mut context, records, sections, is_last_block);
+            if let Some(arrival) = arrival.filter(|_| edition.has(Change::FirstTimes)) {
+                let place = |span: &Span| {
+                    content.position() + u64::from(span.start)..content.position() + u64::from(span.end)
+                };
+                let run = |(number, span)| {
+                    let time = arrival(number, place(span)).filter(|it| *it < file.version.modified)?;
+                    Some((number..number + 1, time))
+                };
+                context.first_times = (first_record..).zip(&spans).filter_map(run).collect();
+            }
             let offsets: Vec<usize> = starts.iter().map(|start| start.offset).collect();
             let locations = content.locate(&offsets, length);
             let raw = locations[0].raw.start..locations[locations.len() - 1].raw.end;

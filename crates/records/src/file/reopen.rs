@@ -99,6 +99,7 @@ impl Framed {
             time,
             envelopes,
             inherited: resume.inherited,
+            first_times: resume.first_times,
             is_undated: info.time == TimeRange::at(info.file.version.modified),
             is_unnamed_table: false,
             owned,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{Envelopes, Layout};
 use crate::edition::Edition;
 use crate::shape::{LineHabits, LogFormat, Shape};
-use crate::time::{Inherited, TimeRules};
+use crate::time::{FirstTimes, Inherited, TimeRules};
 
 /// All that parsing needs beside a record's bytes.
 #[derive(Clone, Default)]
@@ -19,6 +19,7 @@ pub(crate) struct Context {
     pub time: TimeRules,
     pub envelopes: Envelopes,
     pub inherited: Inherited,
+    pub first_times: FirstTimes,
     /// Every record is known to have the file's time.
     pub is_undated: bool,
     /// The file looks like a table, but no row of names was found. Known only while it is indexed.

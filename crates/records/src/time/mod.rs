@@ -2,6 +2,7 @@
 
 pub(crate) mod civil;
 pub(crate) mod epoch;
+mod first_times;
 pub(crate) mod found;
 pub(crate) mod habits;
 mod in_force;
@@ -29,6 +30,7 @@ use crate::edition::{Change, Edition};
 
 pub(crate) use civil::{Civil, Written};
 pub(crate) use epoch::{epoch, epoch_millis};
+pub use first_times::FirstTimes;
 pub(crate) use found::FoundTime;
 pub use found::TimeDoubt;
 pub(crate) use habits::Habits;

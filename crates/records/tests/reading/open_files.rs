@@ -24,7 +24,7 @@ fn read_open_with(mut text: &[u8], block_bytes: usize, settings: &ReadSettings) 
     };
     let (file, following) = (
         loose_file(KEY, Timestamp::default()),
-        Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None },
+        Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None, first_time: None },
     );
     let options = ReadOptions { block_bytes, ..Default::default() };
     let summary = follow_file(&mut text, file, settings, options, following, &mut sink);
@@ -32,7 +32,7 @@ fn read_open_with(mut text: &[u8], block_bytes: usize, settings: &ReadSettings) 
 }
 
 pub fn summary_of_open(key: &str, mut text: &[u8]) -> FileSummary {
-    let following = Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None };
+    let following = Following { is_open: true, on_text: &mut |_| {}, earlier_asides: None, first_time: None };
     let (file, sink) =
         (loose_file(key, Timestamp::default()), &mut |_: &Block<'_>| ControlFlow::Continue(()));
     follow_file(&mut text, file, &ReadSettings::default(), ReadOptions::default(), following, sink).unwrap()

@@ -185,7 +185,7 @@ impl<'a> Sifter<'a> {
                     }
                     Fields::HeldIndicators => {
                         let indicators = compiled.indicator_matcher().find(record, &mut sweep).to_vec();
-                        let (file, has_own_time) = (info.file.clone(), record.has_own_time(&info.file));
+                        let (file, has_own_time) = (info.file.clone(), record.has_own_time());
                         Some((HeldIndicators { file, indicators, has_own_time }.to_fields(), false))
                     }
                     Fields::Exactly(inputs) => Some((project_exactly(inputs, record, context), false)),

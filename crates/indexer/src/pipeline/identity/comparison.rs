@@ -865,10 +865,10 @@ impl Comparison<'_> {
         }
         if !has_lines
             && (pair.needs_no_evidence() || (pair.relation.is_near() && has_two_times(entry.stated())))
-            && let Some(numbers) =
+            && let Some(run) =
                 RecordSum::of_entry(entry).and_then(|sum| lines.survey.take_run(entry.records(), sum))
         {
-            self.plan.taken.extend(numbers);
+            self.plan.take(entry, run);
             self.give(at, Gift::Matches(Share::Lines { taken: entry.records(), rest: None }));
             return Ok(Outcome::Index);
         }
@@ -958,12 +958,12 @@ impl Comparison<'_> {
         if is_taken && knows_all && !has_lines {
             saved.lines.extend(cut_off);
             let share = self.share_without_copy(earlier, &lines.survey, &saved.lines, &numbers).await?;
-            self.plan.taken.extend(lines.survey.take(&shared));
+            self.plan.take(entry, lines.survey.take(&shared));
             self.give(at, Gift::Matches(share));
             return Ok(Outcome::Index);
         }
         if is_taken {
-            self.plan.taken.extend(lines.survey.take(&shared));
+            self.plan.take(entry, lines.survey.take(&shared));
         }
         if has_lines {
             if is_taken {
@@ -1141,6 +1141,7 @@ impl Comparison<'_> {
             !own.file.version.same_content(&file.version) && (has_text(own) || own.facts.generation > 0)
         });
         let is_plain_and_live = self.subject.is_likely_to_grow() && uncompressed(&file.key) == file.key;
+        let earlier_times = self.plan.read_earlier_times(self.context).await?.into();
         let Found { clues, absent, absent_clues, is_inode_new, .. } = self.found;
         let continues_own = self.plan.continues_own || *is_redone;
         Ok(Plan {
@@ -1154,6 +1155,7 @@ impl Comparison<'_> {
                 .map_or(next_generation(*own), |own| own.facts.generation),
             lineage,
             newer_rules,
+            earlier_times,
             expired: Some(expired_times).filter(|it| !it.is_empty()),
             ..self.plan
         })

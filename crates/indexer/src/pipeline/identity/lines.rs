@@ -1,7 +1,7 @@
 //! A text as the hashes of its records, by which two texts show which lines they share.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io::Read;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
@@ -41,8 +41,8 @@ pub(super) struct Line {
 }
 
 impl Line {
-    pub fn of(record: &Record<'_>, text: &[u8], file: &FileRef, equality: Equality) -> Self {
-        Self::of_print(Print::of(record, text, file), record.number(), equality)
+    pub fn of(record: &Record<'_>, text: &[u8], equality: Equality) -> Self {
+        Self::of_print(Print::of(record, text), record.number(), equality)
     }
 
     pub fn of_print(Print { hash, time, dating }: Print, number: u64, equality: Equality) -> Self {
@@ -68,6 +68,10 @@ impl Line {
 
     pub fn is_aside(&self) -> bool {
         self.number >= FIRST_ASIDE
+    }
+
+    fn is_undated_record(&self) -> bool {
+        self.time().is_none() && !self.is_aside()
     }
 }
 
@@ -123,10 +127,10 @@ impl Surveyor {
                 .filter(|raw| raw.number >= FIRST_ASIDE || offset + raw.range().end as u64 > self.from)
             {
                 let record = parser.parse(block, raw);
-                let line = Line::of(&record, raw.bytes, &self.file, self.equality);
+                let line = Line::of(&record, raw.bytes, self.equality);
                 if str::from_utf8(raw.bytes).is_err() {
                     let text = String::from_utf8_lossy(raw.bytes);
-                    let respelt = Line::of(&record, text.as_bytes(), &self.file, self.equality);
+                    let respelt = Line::of(&record, text.as_bytes(), self.equality);
                     survey.respelt.insert(respelt.hash, line.hash);
                 }
                 if line.is_aside() {
@@ -142,7 +146,7 @@ impl Surveyor {
             if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         let on_text = &mut |text: &[u8]| marker.borrow_mut().add(text);
-        let following = Following { is_open: self.is_open, on_text, earlier_asides: None };
+        let following = Following { is_open: self.is_open, on_text, earlier_asides: None, first_time: None };
         let options = ReadOptions { reading: self.reading, ..Default::default() };
         let read = follow_file(stored, self.file.clone(), &self.settings, options, following, &mut sink);
         let Some(summary) = unless_undecodable(read)? else { return Ok(Survey::default()) };
@@ -163,6 +167,16 @@ pub(super) struct Shared {
     pub given: Vec<Line>,
     /// The earlier text has one of the dated ones only once.
     pub has_unique_line: bool,
+    /// As in [`TakenLines`].
+    undated: Vec<(u64, u64)>,
+}
+
+/// Lines of an earlier text that a version has taken.
+pub(super) struct TakenLines {
+    /// In the version.
+    pub numbers: Vec<u64>,
+    /// Of each record that states no time, its numbers in the earlier text and in the version.
+    pub undated: Vec<(u64, u64)>,
 }
 
 /// Of the lines of an earlier text that are equal to one another.
@@ -229,12 +243,15 @@ impl Survey {
         for (_, line) in self.lines.iter().enumerate().filter(|(at, _)| has_taken && self.is_taken[*at]) {
             counts.entry((line.hash, line.is_aside())).and_modify(|it| it.all = it.all.saturating_sub(1));
         }
-        let mut shared = Shared::default();
+        let (mut shared, mut undated) = (Shared::default(), HashMap::<u64, VecDeque<u64>>::new());
         for (at, line) in self.lines.iter().enumerate().filter(|(at, _)| !self.is_taken[*at]) {
             if let Some(count) = counts.get_mut(&(line.hash, line.is_aside())).filter(|it| it.paired < it.all)
             {
                 count.paired += 1;
                 shared.taken.push(at);
+                if line.is_undated_record() {
+                    undated.entry(line.hash).or_default().push_back(line.number);
+                }
             }
         }
         for line in earlier {
@@ -242,20 +259,22 @@ impl Survey {
             {
                 count.paired -= 1;
                 shared.given.push(*line);
+                let heirs = undated.get_mut(&hash_of(line)).filter(|_| line.is_undated_record());
+                shared.undated.extend(heirs.and_then(VecDeque::pop_front).map(|heir| (line.number, heir)));
                 shared.has_unique_line |= count.all == 1 && line.time().is_some();
             }
         }
         shared
     }
 
-    /// Gives the numbers of the lines.
-    pub fn take(&mut self, shared: &Shared) -> Vec<u64> {
+    pub fn take(&mut self, shared: &Shared) -> TakenLines {
         shared.taken.iter().for_each(|&at| self.is_taken[at] = true);
-        shared.taken.iter().map(|&at| self.lines[at].number).collect()
+        let numbers = shared.taken.iter().map(|&at| self.lines[at].number).collect();
+        TakenLines { numbers, undated: shared.undated.clone() }
     }
 
-    /// Takes so many records in a row, if any have this sum, and gives their numbers.
-    pub fn take_run(&mut self, records: u64, wanted: RecordSum) -> Option<Vec<u64>> {
+    /// Takes so many records in a row, if any have this sum.
+    pub fn take_run(&mut self, records: u64, wanted: RecordSum) -> Option<TakenLines> {
         let mut sum = RecordSum::default();
         for end in 1..=self.sums.len() {
             sum = sum.plus(self.sums[end - 1]);
@@ -268,9 +287,11 @@ impl Survey {
         None
     }
 
-    /// Gives the numbers of the lines.
-    pub fn take_positions(&mut self, positions: Range<usize>) -> Vec<u64> {
-        self.take(&Shared { taken: positions.collect(), ..Shared::default() })
+    /// They are all the records of an earlier text.
+    pub fn take_positions(&mut self, positions: Range<usize>) -> TakenLines {
+        let undated = (1..).zip(&self.lines[positions.clone()]).filter(|(_, it)| it.is_undated_record());
+        let undated = undated.map(|(number, heir)| (number, heir.number)).collect();
+        self.take(&Shared { taken: positions.collect(), undated, ..Shared::default() })
     }
 
     /// How many records it has, which come before its asides.

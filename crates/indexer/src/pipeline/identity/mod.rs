@@ -15,11 +15,13 @@
 
 mod comparison;
 mod earlier;
+mod earlier_times;
 mod evidence;
 mod gap;
 mod lines;
 pub(super) mod lost_rows;
 mod opening;
+mod own_matches;
 mod parts;
 pub(super) mod past;
 mod plan;
@@ -40,6 +42,7 @@ pub(crate) use earlier::{clue_of_name, clue_of_places, clues_of_removed};
 pub(super) use gap::{Taken, successors_of, taken_from};
 pub(super) use lines::has_two_times;
 pub(super) use opening::Opening;
+pub(crate) use own_matches::own_matches;
 pub(super) use parts::ceded_to_other_parts;
 pub(crate) use plan::names_from_outside;
 pub(super) use plan::{Plan, Text, Verdict, leave_out_rivals};

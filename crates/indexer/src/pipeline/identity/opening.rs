@@ -20,7 +20,7 @@ impl Opening {
         let records =
             || first.records().take(RECORDS_SEARCHED).filter(|it| it.number < spoor_model::FIRST_ASIDE);
         let mut parser = Parser::default();
-        let dated = records().find(|raw| parser.parse(first, *raw).has_own_time(first.file()));
+        let dated = records().find(|raw| parser.parse(first, *raw).has_own_time());
         let [first, first_dated] =
             [records().next(), dated].map(|it| Some(xxh3_64_with_seed(it?.bytes, SEED)));
         Some(Self { first: first?, first_dated })

@@ -1,10 +1,15 @@
 //! Which of a version's matches are new, so that each line of a log is judged once.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use spoor_alerts::{Claim, Recorded, rule_hash};
 use spoor_catalog::Mark;
 use spoor_model::{FIRST_ASIDE, Seq, TimeRange, Timestamp};
 use spoor_rules::Match;
+
+use super::earlier_times::EarlierTimes;
 
 /// Whether the lines that have been judged are judged again, and what is made of a match that is only then found.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -28,6 +33,7 @@ pub(crate) struct Past {
     pub taken: Vec<u64>,
     /// Likewise, of those in the old bytes that count as new.
     pub renewed: Vec<u64>,
+    pub earlier_times: Arc<EarlierTimes>,
     /// Whether to note how it is cut into records, for a later version's sake.
     pub notes_cut: bool,
     /// How the old bytes were cut, unless they are judged again anyway.
@@ -113,6 +119,7 @@ impl Past {
                 // These bear only on old or expired lines.
                 marks: _,
                 renewed: _,
+                earlier_times: _,
                 cut: _,
                 old_cuts: _,
                 newer_rules: _,
@@ -140,6 +147,12 @@ impl Past {
             Some(_) => 0,
             None => self.old_bytes.saturating_sub(offset).min(length as u64) as usize,
         }
+    }
+
+    /// When the record at this place in the text arrived, if an earlier version had all of it.
+    pub fn first_time(&self, number: u64, place: Range<u64>) -> Option<Timestamp> {
+        let length = (place.end - place.start) as usize;
+        self.earlier_times.of(number).filter(|_| self.old_part(number, place.start, length) == length)
     }
 
     /// Whether a record that has been judged is judged again.

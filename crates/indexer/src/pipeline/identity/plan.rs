@@ -10,9 +10,12 @@ use spoor_catalog::{
 use spoor_model::rotation::{are_namesakes, earlier_keys};
 use spoor_model::{FileRef, Reading, TimeRange};
 use spoor_segment::Candidate;
-use spoor_store::OldVersion;
+use spoor_store::{OldVersion, ReadError};
 
+use super::earlier_times::{EarlierTimes, Moved};
+use super::lines::TakenLines;
 use super::past::{Past, Review};
+use super::subject::Context;
 use crate::writing_order::is_named_like_table;
 
 pub enum Verdict {
@@ -31,6 +34,9 @@ pub struct Plan {
     pub(super) old_bytes: u64,
     /// The numbers of the further lines that it takes.
     pub(super) taken: Vec<u64>,
+    /// Those of them that state no time.
+    pub(super) moved: Vec<Moved>,
+    pub(super) earlier_times: Arc<EarlierTimes>,
     /// What its text was seen to start with. All of this holds only if it still does when it is indexed.
     pub(super) marks: Vec<Mark>,
     /// The numbers of the lines in the old bytes that another file had taken, and which are thus further events.
@@ -148,6 +154,22 @@ impl Plan {
         self.givers.iter().find(|it| matches!(it.gift, Gift::Whole(_))).map(|it| &it.entry)
     }
 
+    /// The entry that has all of its old bytes.
+    fn longest_start(&self) -> Option<&FileEntry> {
+        let is_longest = |it: &&Giver| matches!(it.gift, Gift::Whole(bytes) if bytes == self.old_bytes);
+        self.givers.iter().find(is_longest).map(|it| &it.entry)
+    }
+
+    pub(super) fn take(&mut self, giver: &FileEntry, TakenLines { numbers, undated }: TakenLines) {
+        self.taken.extend(numbers);
+        self.moved.extend(undated.into_iter().map(|(from, to)| Moved { giver: giver.file.id, from, to }));
+    }
+
+    pub(super) async fn read_earlier_times(&self, context: &Context<'_>) -> Result<EarlierTimes, ReadError> {
+        let (givers, longest) = (self.sources().collect(), self.longest_start().map(|it| it.file.id));
+        EarlierTimes::read(context, givers, longest, &self.moved).await
+    }
+
     /// A line must get one ID whether it is read before its log is renamed or after, as it is once more after a restore.
     /// No other text gets that name and generation, since the catalog counts on under a key whose entry is taken.
     pub fn origin_of(&self, file: &FileRef) -> Option<(String, u32)> {
@@ -168,8 +190,7 @@ impl Plan {
         let is_reviewed = |entry: &FileEntry| entry.facts.stream.is_none() || is_due(entry);
         let review =
             if is_reframed || self.sources().any(is_reviewed) { Review::Historical } else { Review::None };
-        let is_longest = |it: &&Giver| matches!(it.gift, Gift::Whole(bytes) if bytes == self.old_bytes);
-        let longest = self.givers.iter().find(is_longest).map(|it| it.entry.facts.stream.as_ref());
+        let longest = self.longest_start().map(|it| it.facts.stream.as_ref());
         let matched = self.sources().map(|entry| Some(entry.facts.stream.as_ref()?.matched.clone()));
         let past = Past {
             marks: self.marks.clone(),
@@ -181,6 +202,7 @@ impl Plan {
             },
             taken: self.taken.clone(),
             renewed: self.renewed.clone(),
+            earlier_times: self.earlier_times.clone(),
             notes_cut: self.can_change,
             cut: longest.flatten().and_then(|it| it.cut).filter(|_| review == Review::None),
             review,

@@ -2,7 +2,7 @@
 //! a file's next version can tell which of its lines are saved.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{FileRef, Timestamp};
+use spoor_model::Timestamp;
 use spoor_records::{Record, TimeDoubt};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -44,9 +44,9 @@ const TIME_BYTES_MAX: usize = 12;
 
 impl Print {
     #[inline]
-    pub fn of(record: &Record<'_>, text: &[u8], file: &FileRef) -> Self {
+    pub fn of(record: &Record<'_>, text: &[u8]) -> Self {
         let dating = match record.time_doubt() {
-            _ if !record.has_own_time(file) => Dating::None,
+            _ if !record.has_own_time() => Dating::None,
             Some(TimeDoubt::Inferred(_)) => Dating::Placed,
             _ if record.states_time() => Dating::Stated,
             _ => Dating::Placed,

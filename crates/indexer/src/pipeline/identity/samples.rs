@@ -133,7 +133,7 @@ impl Samples {
             if is_start_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
         let on_text = &mut |text: &[u8]| offset.update(|it| it + text.len() as u64);
-        let following = Following { is_open: of.is_open, on_text, earlier_asides: None };
+        let following = Following { is_open: of.is_open, on_text, earlier_asides: None, first_time: None };
         let read =
             follow_file(stored, of.file.clone(), &of.settings, Default::default(), following, &mut sink);
         let places = quarters(all.len()).chain([all.len().saturating_sub(1)]);
@@ -159,7 +159,7 @@ impl Sample {
     /// `offset` is where the block starts in the text.
     fn of(parser: &mut Parser, block: &Block<'_>, raw: RawRecord<'_>, offset: u64) -> Option<Self> {
         let record = parser.parse(block, raw);
-        record.has_own_time(block.file()).then(|| Self {
+        record.has_own_time().then(|| Self {
             number: raw.number,
             end: offset + raw.range().end as u64,
             time: record.time(),

@@ -50,7 +50,7 @@ pub(super) async fn in_rows(
         for raw in block.records() {
             let recoded = recoded::record(raw.bytes, &settings);
             let text = recoded.as_deref().unwrap_or(raw.bytes);
-            saved.lines.push(Line::of(&parser.parse(block, raw), text, block.file(), equality));
+            saved.lines.push(Line::of(&parser.parse(block, raw), text, equality));
             saved.completes_tail |=
                 !tail.is_empty() && raw.bytes.len() > tail.len() && raw.bytes.starts_with(&tail);
         }

@@ -291,8 +291,10 @@ impl Crew {
         }
         let mut asides = input.asides.take();
         let earlier_asides = asides.as_deref_mut().map(|it| it as &mut dyn std::io::Read);
+        let first_time = &|number, place| item.past.first_time(number, place);
+        let first_time = (!item.past.earlier_times.is_empty()).then_some(first_time as _);
         let (settings, following) =
-            (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides });
+            (&item.settings(), Following { is_open: item.is_open, on_text, earlier_asides, first_time });
         let read = contain(|| {
             let mut stored = std::io::Read::take(&mut input, item.readable_bytes.unwrap_or(u64::MAX));
             if item.is_read_as_indexed() {

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use serde::{Deserialize, Serialize};
 use spoor_alerts::Claim;
 use spoor_catalog::LineTimes;
-use spoor_model::{FileRef, TimeRange};
+use spoor_model::TimeRange;
 use spoor_records::{Forms, RawRecord, Record};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -71,9 +71,9 @@ impl Findings {
         cut == self.old_cut || cut == self.old_cut.wrapping_add(self.begun_cut)
     }
 
-    pub fn claim(&mut self, claim: Claim, raw: RawRecord<'_>, record: &Record<'_>, file: &FileRef) {
+    pub fn claim(&mut self, claim: Claim, raw: RawRecord<'_>, record: &Record<'_>) {
         self.claims.push((claim, raw.number));
-        self.claimants.entry(claim).or_insert_with(|| Print::of(record, raw.bytes, file));
+        self.claimants.entry(claim).or_insert_with(|| Print::of(record, raw.bytes));
     }
 
     pub fn add(&mut self, more: Self) {

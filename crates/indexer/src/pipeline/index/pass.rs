@@ -115,7 +115,7 @@ impl Pass {
             if !record.is_aside() && !item.needs_copy {
                 findings.sum = findings.sum.plus(RecordSum::of(raw.bytes));
             }
-            let is_dated = record.has_own_time(file);
+            let is_dated = record.has_own_time();
             if is_dated {
                 findings.stated = findings.stated.hull(TimeRange::at(time));
             }
@@ -129,7 +129,7 @@ impl Pass {
                 builder.add_record(&record);
             }
             times.push(time);
-            prints.extend(needs_prints.then(|| Print::of(&record, raw.bytes, file)));
+            prints.extend(needs_prints.then(|| Print::of(&record, raw.bytes)));
             if !is_old && end > past.historical_bytes {
                 findings.arrived.add(TimeRange::at(time));
             }
@@ -148,7 +148,7 @@ impl Pass {
                     return;
                 }
                 findings.matched.insert(rule_hash(rule));
-                let note = |claim| findings.claim(claim, raw, &record, file);
+                let note = |claim| findings.claim(claim, raw, &record);
                 let Some(mut matched) = past.sift(matched, &line, note) else { return };
                 for (_, counted, sighted) in earlier.iter().filter(|(earlier, ..)| earlier == rule) {
                     matched.alerts = false;

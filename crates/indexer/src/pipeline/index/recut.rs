@@ -27,7 +27,7 @@ pub(crate) async fn old_cuts(tools: &Tools, file: &Admitted) -> Vec<u64> {
             ControlFlow::Continue(())
         };
         let on_text = &mut |text: &[u8]| offset.update(|it| it + text.len() as u64);
-        let following = Following { is_open: false, on_text, earlier_asides: None };
+        let following = Following { is_open: false, on_text, earlier_asides: None, first_time: None };
         let decoded = ReadSettings { encoding: None, ..settings };
         follow_file(
             &mut text,

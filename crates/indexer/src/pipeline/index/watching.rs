@@ -103,14 +103,13 @@ impl IndexedBlock<'_> {
         findings: &mut Findings,
         alerts: &mut BatchWriter,
     ) {
-        let (Item { file, past, runs_rules, .. }, list, rule) =
-            (self.item, &watched.list.list, &watched.list.rule);
+        let (Item { past, runs_rules, .. }, list, rule) = (self.item, &watched.list.list, &watched.list.rule);
         let (old_part, end, time) = (self.old_part(raw), self.offset + raw.range().end as u64, record.time());
         let line = Line {
             number: raw.number,
             text: raw.bytes,
             is_old: old_part == raw.bytes.len(),
-            time: record.has_own_time(file).then_some(time),
+            time: record.has_own_time().then_some(time),
             matched_before: None,
         };
         let is_later = past.predates(watched.rank.revision);
@@ -125,7 +124,7 @@ impl IndexedBlock<'_> {
         }
         let listing = Listing::new(&watched.entry, watched.rank.id, record.time_is_guessed());
         let subject = listing.subject(rule);
-        let note = |claim| findings.claim(claim, raw, record, file);
+        let note = |claim| findings.claim(claim, raw, record);
         let Some(is_unrecorded) = sift(past, (&rule.id, &subject), &line, is_later, note) else { return };
         let has_alerted = |text: &&[u8]| {
             !is_later || past.recorded.as_recorded(&subject, &String::from_utf8_lossy(text)).is_some()

@@ -8,11 +8,11 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{BlockInfo, FIRST_ASIDE};
 
 use crate::codec::{Checksum, Entry, checksum};
-use crate::edition::Edition;
+use crate::edition::{Change, Edition};
 use crate::formats::Context;
 use crate::framing::Framer;
 use crate::shape::{LineHabits, Shape};
-use crate::time::{Habits, Inherited, TimeSettings};
+use crate::time::{FirstTimes, Habits, Inherited, TimeSettings};
 use crate::{ReadError, Sections};
 
 /// The first byte of a resume point. `older` has those of earlier releases.
@@ -31,6 +31,7 @@ pub(crate) struct Resume {
     pub shape: Shape,
     /// The records that are this block's, as runs of their numbers. Empty if all are.
     pub owned: Vec<Range<u64>>,
+    pub first_times: FirstTimes,
 }
 
 /// Because the settings are in here, changing a source's settings never changes a record that is already indexed.
@@ -65,23 +66,36 @@ pub(crate) struct Cut {
 impl Resume {
     pub fn new(head: Head, cuts: Vec<Cut>, context: &Context) -> Self {
         let (inherited, habits) = (context.inherited.clone(), (context.habits, context.time.habits));
-        let shape = context.shape.clone();
-        Self { edition: context.edition, head, cuts, inherited, habits, shape, owned: Vec::new() }
+        let (shape, first_times) = (context.shape.clone(), context.first_times.clone());
+        Self {
+            edition: context.edition,
+            head,
+            cuts,
+            inherited,
+            habits,
+            shape,
+            owned: Vec::new(),
+            first_times,
+        }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let Self { head, cuts, inherited, habits, shape, owned, .. } = self;
+        let Self { head, cuts, inherited, habits, shape, owned, first_times, .. } = self;
         let format = if owned.is_empty() { FORMAT } else { PART_FORMAT };
         older::encode(self)
             .unwrap_or_else(|| {
-                postcard::to_extend(&(head, cuts, inherited, habits, shape, owned), vec![format])
+                postcard::to_extend(&(head, cuts, inherited, habits, shape, owned, first_times), vec![format])
             })
             .expect("writing to a vector cannot fail")
     }
 
     fn with_all_parts(edition: Edition, bytes: &[u8]) -> postcard::Result<Self> {
-        let (head, cuts, inherited, habits, shape, owned) = postcard::from_bytes(bytes)?;
-        Ok(Self { edition, head, cuts, inherited, habits, shape, owned })
+        let ((head, cuts, inherited, habits, shape, owned), rest) = postcard::take_from_bytes(bytes)?;
+        let first_times = match edition.has(Change::FirstTimes) {
+            true => postcard::from_bytes(rest)?,
+            false => FirstTimes::default(),
+        };
+        Ok(Self { edition, head, cuts, inherited, habits, shape, owned, first_times })
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, ReadError> {
@@ -142,6 +156,11 @@ pub fn own_numbers(info: &BlockInfo) -> Option<Vec<u64>> {
     Some(indexes.into_iter().map(|index| info.first_record + u64::from(index)).collect())
 }
 
+/// Those of its records that an earlier version of its file had. None are known if its description is unreadable.
+pub fn first_times_in(info: &BlockInfo) -> FirstTimes {
+    Resume::decode(&info.resume).map(|resume| resume.first_times).unwrap_or_default()
+}
+
 /// What a section's text can be known by, wherever it stands.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SectionSum {
@@ -173,7 +192,7 @@ pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
     if sections == Sections::ALL {
         return None;
     }
-    let Resume { edition, mut head, mut cuts, inherited, habits, shape, owned } =
+    let Resume { edition, mut head, mut cuts, inherited, habits, shape, owned, mut first_times } =
         Resume::decode(&info.resume).ok()?;
     let (first, last) = sections.hull().into_inner();
     let (first, last) = (usize::from(first), usize::from(last).min(cuts.len()));
@@ -206,6 +225,7 @@ pub fn narrow(info: &BlockInfo, sections: Sections) -> Option<BlockInfo> {
     }
     // These count from the old start. Should the result be narrowed again, its head still leads everywhere.
     cuts.iter_mut().for_each(|cut| cut.entry = None);
-    info.resume = Resume { edition, head, cuts, inherited, habits, shape, owned }.encode();
+    first_times.keep_to(info.first_record..info.first_record.saturating_add(info.records.into()));
+    info.resume = Resume { edition, head, cuts, inherited, habits, shape, owned, first_times }.encode();
     Some(info)
 }

@@ -41,7 +41,7 @@ pub(super) fn is_of_a_part(format: u8) -> bool {
 
 /// None for today's edition.
 pub(super) fn encode(resume: &Resume) -> Option<postcard::Result<Vec<u8>>> {
-    let Resume { edition, head, cuts, inherited, habits, shape, owned } = resume;
+    let Resume { edition, head, cuts, inherited, habits, shape, owned, .. } = resume;
     let all = (head, cuts, inherited, habits, shape, owned);
     let times = || Vec::from_iter(inherited.iter().map(|(start, it)| (start, it.time.value())));
     Some(match (edition, owned.is_empty()) {
@@ -85,8 +85,8 @@ type Owned = Vec<Range<u64>>;
 type Times = Vec<(u64, Option<Timestamp>)>;
 
 fn first((head, cuts, owned): (Head, Vec<Cut>, Owned)) -> Resume {
-    let (inherited, habits, shape) = Default::default();
-    Resume { edition: Edition::First, head, cuts, inherited, habits, shape, owned }
+    let (inherited, habits, shape, first_times) = Default::default();
+    Resume { edition: Edition::First, head, cuts, inherited, habits, shape, owned, first_times }
 }
 
 fn second((head, cuts, times, owned): (Head, Vec<Cut>, Times, Owned)) -> Resume {

@@ -88,8 +88,9 @@ impl Comparison<'_> {
         }
         for run in runs.into_iter().filter(|it| it.is_gone) {
             if let Some(at) = self.position(|it| it.entry.file.id == run.of) {
-                self.give(at, Gift::Matches(Share::Lines { taken: run.lines.len() as u64, rest: None }));
-                self.plan.taken.extend(lines.survey.take_positions(run.lines));
+                let taken = run.lines.len() as u64;
+                self.plan.take(&self.found.entries[at].entry, lines.survey.take_positions(run.lines));
+                self.give(at, Gift::Matches(Share::Lines { taken, rest: None }));
                 self.plan.marks.push(lines.whole.1);
             }
         }

@@ -86,7 +86,7 @@ impl Comparison<'_> {
                     _ => {}
                 }
             } else if let Some(sum) = RecordSum::of_entry(&earlier.entry) {
-                parts.extend(survey.take_run(taken, sum).map(|numbers| (at, numbers, whole)));
+                parts.extend(survey.take_run(taken, sum).map(|lines| (at, lines, whole)));
             }
         }
         let mut expired = Vec::new();
@@ -116,11 +116,11 @@ impl Comparison<'_> {
             return Ok(if self.may_wait() { Outcome::Wait } else { Outcome::Index });
         }
         self.plan.is_rewrite = true;
-        for (at, numbers, gift) in parts {
+        for (at, lines, gift) in parts {
             if is_table {
                 self.spend(at, true);
             }
-            self.plan.taken.extend(numbers);
+            self.plan.take(&self.found.entries[at].entry, lines);
             self.plan.marks.push(survey.mark);
             self.give(at, gift);
         }

@@ -100,7 +100,7 @@ impl Comparison<'_> {
             return Ok(Outcome::Index);
         }
         self.spend(0, true);
-        self.plan.taken.extend(lines.survey.take(&shared));
+        self.plan.take(&self.found.entries[0].entry, lines.survey.take(&shared));
         self.plan.taken.sort_unstable();
         self.plan.marks.push(lines.whole.1);
         self.give(0, gift);

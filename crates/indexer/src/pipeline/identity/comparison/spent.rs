@@ -195,9 +195,9 @@ impl Comparison<'_> {
         }
         gifts.retain(|(at, ..)| self.found.entries[*at].has_lines_at_hand());
         gifts.sort_by_key(|(at, ..)| *at);
-        for (at, numbers, gift) in gifts.into_iter().rev() {
+        for (at, lines, gift) in gifts.into_iter().rev() {
             self.spend(at, true);
-            self.plan.taken.extend(numbers);
+            self.plan.take(&self.found.entries[at].entry, lines);
             self.give(at, gift);
         }
         self.plan.taken.sort_unstable();

@@ -1,78 +1,33 @@
 //! Takes the lines of a file that was dismissed by name out of their alerts, once its times have been indexed again.
 //!
-//! The file's batches also hold lines that later versions have kept, and nothing but the index tells which those are.
-//! So a line is erased if it alerted under one of the file's names, at one of its times, and a complete search no
-//! longer finds it. One that may lie in a gap waits for that to end, since its alert may be the only evidence of it.
+//! A line is erased if the [dismissal] has shown it to be the file's, and a complete search finds no equal one that stays.
+//! One that may lie in a gap waits for that to end, since its alert may be the only evidence of it.
+
+mod dismissal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
-use spoor_catalog::{
-    AlertPosition, Command, FileEntry, Ledger, RecordedBatch, RegisterUpdate, SIXTH, Snapshot,
-};
-use spoor_model::rotation::former_names;
+use spoor_catalog::{AlertPosition, Command, Ledger, RecordedBatch, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectId, Seq, SourceId, TimeRange, Timestamp};
 use spoor_rules::BacktestSearch;
 use tokio::time::Instant;
 
-use crate::batch::{Counted, ERASED, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
+use self::dismissal::Dismissed;
+pub use self::dismissal::{MatchFinder, OwnMatches};
+use crate::batch::{Counted, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode, encode};
+use crate::stored::{Backend, decode};
 use crate::{LineSearch, RuleBook, Searched, triage};
 
 /// Each register has one dismissed text, until that has been erased.
-const PREFIX: &str = "alert-erasures/";
-const TEXTS_PER_COMMIT: usize = 100;
+pub(crate) const PREFIX: &str = "alert-erasures/";
 const LINES_PER_SEARCH: usize = 500;
 const FIRST_PAUSE: Duration = Duration::from_secs(60);
 const LONGEST_PAUSE: Duration = Duration::from_hours(6);
 /// How far another `timezone` can have moved a line since it alerted.
 const ZONES: Duration = Duration::from_hours(26);
-
-#[derive(Serialize, Deserialize)]
-struct Dismissed {
-    source: SourceId,
-    /// The keys under which it may have alerted.
-    names: BTreeSet<String>,
-    time: TimeRange,
-    /// Otherwise each version has dated its lines anew.
-    states_its_times: bool,
-    batches: BTreeSet<ObjectId>,
-}
-
-impl RuleBook {
-    /// Call it before these texts are dismissed by name, which forgets where they have alerted. Their lines leave their
-    /// alerts once their times are indexed again.
-    pub async fn note_dismissal(&self, entries: &[&FileEntry]) -> Result<()> {
-        let backend = self.backend();
-        let alerted = Vec::from_iter(
-            entries.iter().filter(|it| !it.alerts.is_empty() && backend.catalog.format() >= SIXTH),
-        );
-        for entries in alerted.chunks(TEXTS_PER_COMMIT) {
-            let note = |entry: &&&FileEntry| {
-                let stream = entry.facts.stream.as_ref();
-                let alerted_as =
-                    stream.map_or_else(|| former_names(entry.name()), |it| it.alerted_as.clone());
-                let dismissed = Dismissed {
-                    source: entry.file.source,
-                    names: alerted_as.into_iter().chain([entry.name().to_owned()]).collect(),
-                    time: entry.time(),
-                    states_its_times: !entry.stated().is_empty(),
-                    batches: entry.alerts.iter().copied().collect(),
-                };
-                RegisterUpdate::set(
-                    format!("{PREFIX}{:x}", backend.environment.random()),
-                    None,
-                    encode(&dismissed),
-                )
-            };
-            backend.transact(entries.iter().map(note).collect(), Vec::new()).await?;
-        }
-        Ok(())
-    }
-}
 
 /// The erasures that gaps hold up, by their register and the order that began them. Each has its next try, and the
 /// pause before that.
@@ -120,6 +75,7 @@ pub(crate) async fn carry_out(
 struct Suspect {
     /// A counting rule's alert may show it, in any later batch.
     was_counted: bool,
+    sources: BTreeSet<SourceId>,
     batches: BTreeSet<AlertPosition>,
     objects: BTreeSet<ObjectId>,
     times: BTreeSet<Timestamp>,
@@ -131,14 +87,19 @@ impl Dismissed {
     /// Erases what it can, and fails if a gap leaves a line in doubt.
     async fn erase(&self, backend: &Backend, book: &RuleBook, search: &LineSearch) -> Result<()> {
         let ledger = backend.catalog.confirmed_ledger().await?;
-        let mut lines = BTreeMap::new();
-        for object in ledger.all_alert_batches_of(self.batches.clone()).await? {
-            if let Some(batch) = ledger.alert_batch_of(object).await? {
-                self.add_suspects(backend, &batch, &mut lines).await?;
-            }
-        }
-        let mut doubt = None;
-        for source in self.heirs(ledger.snapshot()) {
+        let mut lines = Suspects::new();
+        let add = |batch: &RecordedBatch, source, Entry { time, raw, tallies, counted, .. }| {
+            let line = lines.entry(raw).or_default();
+            line.sources.insert(source);
+            line.objects.insert(batch.meta.object);
+            line.times.insert(time);
+            line.was_counted |= !tallies.is_empty() || matches!(counted, Counted::Sighted(_));
+            line.batches.insert(batch.position);
+        };
+        self.each_own_match(backend, &ledger, add).await?;
+        let (alerted_in, mut doubt) =
+            (BTreeSet::from_iter(lines.values().flat_map(|it| it.sources.clone())), None);
+        for source in self.holders(ledger.snapshot(), &alerted_in) {
             doubt = self.spare_those_searched_for(search, source, &mut lines).await?.or(doubt);
             // Whatever has left the index by the end of the search has left its mark in this one.
             let ledger = backend.catalog.confirmed_ledger().await?;
@@ -148,10 +109,11 @@ impl Dismissed {
         if let Some(first) =
             lines.values().filter(|it| it.was_counted).filter_map(|it| it.batches.first()).min()
         {
-            positions.extend(self.with_alerts_after(&ledger, *first).await?);
+            positions.extend(with_alerts_after(&ledger, *first, &alerted_in).await?);
         }
-        let is_erased =
-            |label: &Label, entry: &Entry| label.source == self.source && lines.contains_key(&entry.raw);
+        let is_erased = |label: &Label, entry: &Entry| {
+            lines.get(&entry.raw).is_some_and(|it| it.sources.contains(&label.source))
+        };
         // The newest first, so that after a crash the matches are left that lead to the counting rules' alerts.
         for position in positions.into_iter().rev() {
             let Some(batch) = batch_at(&ledger, position).await?.filter(|it| !it.is_expired()) else {
@@ -172,35 +134,12 @@ impl Dismissed {
         doubt.map_or(Ok(()), |gap| Err(AlertsError::Unavailable(format!("a line may lie in a gap: {gap}"))))
     }
 
-    /// Its source, and those to which that may have handed files.
-    fn heirs(&self, snapshot: &Snapshot) -> Vec<SourceId> {
+    /// Its source, those to which that may have handed files, and those from which it may have had this one.
+    fn holders(&self, snapshot: &Snapshot, alerted_in: &BTreeSet<SourceId>) -> BTreeSet<SourceId> {
         let within = snapshot.nestings().into_iter().filter(|it| it.outer.source.id == self.source);
         let divided = within.filter(|it| !it.is_repeat()).map(|it| it.inner.source.id);
-        [self.source].into_iter().chain(divided).collect()
-    }
-
-    async fn add_suspects(
-        &self,
-        backend: &Backend,
-        batch: &RecordedBatch,
-        lines: &mut Suspects,
-    ) -> Result<()> {
-        for at in sections_of(batch)?.into_iter().filter(|it| it.label.source == self.source) {
-            let entries = unless_damaged(at.read(backend).await)?.into_iter().flat_map(|it| it.entries);
-            for Entry { file, time, raw, tallies, counted, .. } in entries {
-                if raw != ERASED
-                    && self.names.contains(&file)
-                    && (self.time.contains(time) || !self.states_its_times)
-                {
-                    let line = lines.entry(raw).or_default();
-                    line.objects.insert(batch.meta.object);
-                    line.times.insert(time);
-                    line.was_counted |= !tallies.is_empty() || matches!(counted, Counted::Sighted(_));
-                    line.batches.insert(batch.position);
-                }
-            }
-        }
-        Ok(())
+        let earlier = alerted_in.iter().copied().filter(|it| snapshot.source(*it).is_some());
+        [self.source].into_iter().chain(divided).chain(earlier).collect()
     }
 
     /// Spares those that are found, or may lie in a gap. Gives the reason of such a gap.
@@ -270,15 +209,19 @@ impl Dismissed {
         let from = if self.states_its_times { self.time.from.minus(ZONES) } else { Timestamp::MIN };
         TimeRange { from, to: if self.states_its_times { self.time.to.plus(ZONES) } else { Timestamp::MAX } }
     }
+}
 
-    async fn with_alerts_after(&self, ledger: &Ledger, first: AlertPosition) -> Result<Vec<AlertPosition>> {
-        let (mut batches, mut positions) = (ledger.alert_batches(first), Vec::new());
-        while let Some(batch) = batches.try_next().await? {
-            let may_show_one = |it: &Label| it.source == self.source && it.alerts && !it.has_tallies;
-            if sections_of(&batch)?.iter().any(|it| may_show_one(&it.label)) {
-                positions.push(batch.position);
-            }
+async fn with_alerts_after(
+    ledger: &Ledger,
+    first: AlertPosition,
+    sources: &BTreeSet<SourceId>,
+) -> Result<Vec<AlertPosition>> {
+    let (mut batches, mut positions) = (ledger.alert_batches(first), Vec::new());
+    while let Some(batch) = batches.try_next().await? {
+        let may_show_one = |it: &Label| sources.contains(&it.source) && it.alerts && !it.has_tallies;
+        if sections_of(&batch)?.iter().any(|it| may_show_one(&it.label)) {
+            positions.push(batch.position);
         }
-        Ok(positions)
     }
+    Ok(positions)
 }

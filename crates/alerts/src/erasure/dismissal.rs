@@ -1,0 +1,182 @@
+//! Notes, when a text is dismissed by name, which of the recorded matches are its own.
+//!
+//! Its batches also hold the lines that later versions have kept, and those of other files. Once it is dismissed nothing
+//! could tell them apart, and a search cannot either: another encoding or release gives a line that stays another text.
+
+use std::collections::{BTreeSet, HashMap};
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH};
+use spoor_model::rotation::former_names;
+use spoor_model::{ObjectId, ObjectKind, SourceId, TimeRange};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::PREFIX;
+use crate::batch::{ERASED, Entry, MatchedTexts, sections_of, unless_damaged};
+use crate::error::Result;
+use crate::stored::{Backend, Trailing, encode, pack};
+use crate::{Lineage, RuleBook};
+
+const TEXTS_PER_COMMIT: usize = 100;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Dismissed {
+    pub source: SourceId,
+    /// The keys under which it may have alerted.
+    pub names: BTreeSet<String>,
+    pub time: TimeRange,
+    /// Otherwise the versions that 0.5.0 read have each dated its lines anew.
+    pub states_its_times: bool,
+    batches: BTreeSet<ObjectId>,
+    /// A blob with its [`OwnMatches`].
+    own: Trailing<Option<ObjectId>>,
+}
+
+/// Which of the matches under a dismissed text's names are of its lines.
+#[derive(Serialize, Deserialize)]
+pub enum OwnMatches {
+    /// The hashes of their texts, as its copy has shown them.
+    Texts(BTreeSet<u64>),
+    /// For a text without a copy: those of its times, but for the records of these sorted numbers, which other files have taken.
+    AllBut(Vec<u64>),
+}
+
+impl OwnMatches {
+    pub fn without_copy(entry: &FileEntry) -> Self {
+        Self::AllBut(entry.facts.given.clone())
+    }
+}
+
+impl Dismissed {
+    fn of(entry: &FileEntry, own: Option<ObjectId>) -> Self {
+        let stream = entry.facts.stream.as_ref();
+        let alerted_as = stream.map_or_else(|| former_names(entry.name()), |it| it.alerted_as.clone());
+        Self {
+            source: entry.file.source,
+            names: alerted_as.into_iter().chain([entry.name().to_owned()]).collect(),
+            time: entry.time(),
+            states_its_times: !entry.stated().is_empty(),
+            batches: entry.alerts.iter().copied().collect(),
+            own: Trailing(own),
+        }
+    }
+
+    /// Gives each match that its batches have under one of its names, and that has not been erased.
+    async fn each_named_match(
+        &self,
+        backend: &Backend,
+        ledger: &Ledger,
+        mut meet: impl FnMut(&RecordedBatch, SourceId, Entry),
+    ) -> Result<()> {
+        for object in ledger.all_alert_batches_of(self.batches.clone()).await? {
+            let Some(batch) = ledger.alert_batch_of(object).await? else { continue };
+            let has_outside_names = self.names.iter().any(|name| Lineage::name_in("", name) == *name);
+            for at in sections_of(&batch)? {
+                let (source, is_own) = (at.label.source, at.label.source == self.source);
+                if !is_own && !has_outside_names {
+                    continue;
+                }
+                let Some(section) = unless_damaged(at.read(backend).await)? else { continue };
+                let is_named = |it: &Entry| {
+                    (is_own && self.names.contains(&it.file))
+                        || self.names.contains(&Lineage::name_in(&section.source, &it.file))
+                };
+                let named = section.entries.into_iter().filter(|it| it.raw != ERASED && is_named(it));
+                named.for_each(|entry| meet(&batch, source, entry));
+            }
+        }
+        Ok(())
+    }
+
+    /// Likewise, those that are its own.
+    pub async fn each_own_match(
+        &self,
+        backend: &Backend,
+        ledger: &Ledger,
+        mut meet: impl FnMut(&RecordedBatch, SourceId, Entry),
+    ) -> Result<()> {
+        let own = match self.own.0 {
+            Some(blob) => backend.read_packed(ObjectKind::Blob, blob, None).await?,
+            // 0.5.0 noted none.
+            None => OwnMatches::AllBut(Vec::new()),
+        };
+        let is_own = |entry: &Entry| match &own {
+            OwnMatches::Texts(hashes) => hashes.contains(&xxh3_64(entry.raw.as_bytes())),
+            OwnMatches::AllBut(given) => {
+                (self.time.contains(entry.time) || !self.states_its_times)
+                    && given.binary_search(&entry.record).is_err()
+            }
+        };
+        let meet_own = |batch: &RecordedBatch, source, entry| {
+            if is_own(&entry) {
+                meet(batch, source, entry);
+            }
+        };
+        self.each_named_match(backend, ledger, meet_own).await
+    }
+}
+
+/// Is shown the records of a text's copy, and finds the matches that were recorded of them, under whatever reading.
+#[derive(Default)]
+pub struct MatchFinder {
+    /// By the number that their record had.
+    matches: HashMap<u64, BTreeSet<String>>,
+    matched: MatchedTexts,
+    /// The copy's records that are like one of those.
+    records: MatchedTexts,
+    /// The hashes of those that are the start of a record, since its writer paused there.
+    beginnings: BTreeSet<u64>,
+}
+
+impl MatchFinder {
+    pub fn meet(&mut self, number: u64, record: &[u8]) {
+        let record = String::from_utf8_lossy(record);
+        if self.matched.covers(&record) {
+            self.records.add(&record);
+        }
+        let begun = self.matches.get(&number).into_iter().flatten().filter(|it| record.starts_with(*it));
+        self.beginnings.extend(begun.map(|it| xxh3_64(it.as_bytes())));
+    }
+
+    pub fn finish(self) -> OwnMatches {
+        let own = self.matches.values().flatten().filter(|it| self.records.covers(it));
+        OwnMatches::Texts(own.map(|it| xxh3_64(it.as_bytes())).chain(self.beginnings).collect())
+    }
+}
+
+impl RuleBook {
+    pub async fn match_finder(&self, ledger: &Ledger, entry: &FileEntry) -> Result<MatchFinder> {
+        let mut finder = MatchFinder::default();
+        let add = |_: &RecordedBatch, _, entry: Entry| {
+            finder.matched.add(&entry.raw);
+            finder.matches.entry(entry.record).or_default().insert(entry.raw);
+        };
+        Dismissed::of(entry, None).each_named_match(self.backend(), ledger, add).await?;
+        Ok(finder)
+    }
+
+    /// Call it before these texts are dismissed by name, which forgets where they have alerted. Their lines leave their
+    /// alerts once their times are indexed again.
+    pub async fn note_dismissal(&self, texts: &[(&FileEntry, OwnMatches)]) -> Result<()> {
+        let backend = self.backend();
+        for texts in texts.chunks(TEXTS_PER_COMMIT).filter(|_| backend.catalog.format() >= SIXTH) {
+            // It is refused only if its blobs have fallen behind the fence of uploads.
+            loop {
+                let notes = Vec::from_iter(texts.iter().map(|(entry, own)| note_of(backend, entry, own)));
+                if backend.transact(try_join_all(notes).await?, Vec::new()).await?.is_some() {
+                    break;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn note_of(backend: &Backend, entry: &FileEntry, own: &OwnMatches) -> Result<RegisterUpdate> {
+    let blob = backend.new_object();
+    backend.upload(ObjectKind::Blob, blob, pack(own).into()).await?;
+    let value = encode(&Dismissed::of(entry, Some(blob))).into();
+    let name = format!("{PREFIX}{:x}", backend.environment.random());
+    Ok(RegisterUpdate { name, expected: None, change: RegisterChange::Set { value, blobs: vec![blob] } })
+}
