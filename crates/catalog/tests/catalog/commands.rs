@@ -64,6 +64,36 @@ async fn a_file_is_published_once_and_a_refused_commit_leaves_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_fence_of_lists_keeps_out_only_lines_that_are_new_to_the_ledger() {
+    let (_nodes, catalog) = follower().await;
+    let read = |key, id| {
+        let mut new = file(key, id, None);
+        new.facts.read_as_of = Some(catalog.latest().seq());
+        new
+    };
+    let publish = |new: PublishedFile| {
+        let has_lines = new.outcome.records() > 0;
+        let segments = Vec::from_iter(has_lines.then(|| segment(new.file.id.0)));
+        Command::Publish { files: vec![new], segments, alerts: vec![] }
+    };
+    catalog.commit(publish(read("a", 1))).await.unwrap();
+    let fence = RegisterUpdate::set(spoor_catalog::Snapshot::LIST_FENCE, None, 9u64.to_le_bytes().to_vec());
+    catalog.commit(Command::Transact { registers: vec![fence], alerts: vec![] }).await.unwrap();
+    assert_eq!(refusal(&catalog, publish(read("b", 2))).await, Refusal::FilesChanged(vec![FileId(2)]));
+
+    let old = all_files(&catalog).await.remove(0);
+    let log = Succession { takes: vec![old.take(spoor_catalog::Share::Whole)], ..Succession::default() };
+    let mut moved = PublishedFile { log: Some(log), ..read("moved", 3) };
+    moved.facts.stream = with_text(3, 1_000).stream;
+    assert_eq!(refusal(&catalog, publish(moved.clone())).await, Refusal::FilesChanged(vec![FileId(3)]));
+    moved.file.version = old.file.version;
+    catalog.commit(publish(moved)).await.unwrap();
+    for (key, id, outcome) in [("old", 4, FileOutcome::Expired), ("memory", 5, FileOutcome::Forgotten)] {
+        catalog.commit(publish(PublishedFile { outcome, ..read(key, id) })).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_replaced_file_is_hidden_wherever_merges_take_it() {
     let (_nodes, catalog) = follower().await;
     for command in

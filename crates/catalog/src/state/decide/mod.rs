@@ -190,7 +190,6 @@ impl<'a> Draft<'a> {
                 if self.changes.is_empty() {
                     return Ok(());
                 }
-                self.require_fenced_lists(files)?;
                 self.note_coverage(files)?;
                 return self.require_present_settings(files);
             }

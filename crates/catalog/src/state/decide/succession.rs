@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use spoor_model::{FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRange};
 
 use super::files::{Replacement, memory};
-use super::watched::knew_hunts;
+use super::watched::{is_behind_fence, knew_hunts, only_moves};
 use super::{DROPS_A_LINE, Draft, Stop, require};
 use crate::state::alert_lists;
 use crate::state::rows::Row;
@@ -235,10 +235,10 @@ impl Draft<'_> {
         let mut entries =
             Entries { alert_lists: Vec::new(), rows: rows.collect(), hidden: Vec::new(), segments_of };
 
-        let mut overtaken = self.leave_clues(files)?;
+        let (mut overtaken, fence) = (self.leave_clues(files)?, self.snapshot.list_fence());
         overtaken.extend(self.with_unseen_namesakes(files)?);
         for new in files {
-            let mut lines_taken = 0;
+            let (mut lines_taken, mut is_late) = (0, is_behind_fence(new, fence));
             for take in takes_of(new) {
                 let Some(old) = entries.remove(take, &new.file).filter(|old| knew_hunts(new, old)) else {
                     overtaken.push(new.file.id);
@@ -250,10 +250,12 @@ impl Draft<'_> {
                 {
                     lines_taken += taken;
                 }
+                is_late &= !(matches!(take.share, Share::Whole) && only_moves(new, &old));
                 require(is_accounted_for(&old, &take.share, new, self.source(take.source)?), DROPS_A_LINE)?;
                 entries.divide(self.as_replaced(old, new)?, &take.share, new);
             }
             require(lines_taken <= new.outcome.records(), DROPS_A_LINE)?;
+            overtaken.extend((is_late && !overtaken.contains(&new.file.id)).then_some(new.file.id));
         }
         if !overtaken.is_empty() {
             return Err(Refusal::FilesChanged(overtaken).into());

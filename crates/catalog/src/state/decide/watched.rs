@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use spoor_model::AlertBatchMeta;
+use spoor_model::{AlertBatchMeta, Seq};
 
 use super::{Draft, Stop};
 use crate::state::watched::HuntedFile;
@@ -16,16 +16,21 @@ pub(super) fn knew_hunts(new: &PublishedFile, old: &FileEntry) -> bool {
     new.facts.read_as_of.is_none_or(|read| old.facts.listed.hunted <= read)
 }
 
-impl Draft<'_> {
-    /// A hunt starts after the fence, and would never see a file that came later with the lists from before it.
-    pub(super) fn require_fenced_lists(&self, files: &[PublishedFile]) -> Result<(), Refusal> {
-        let fence = self.snapshot.list_fence();
-        let late =
-            files.iter().filter(|new| new.facts.read_as_of.is_some() && new.facts.listed.version < fence);
-        let late = Vec::from_iter(late.map(|new| new.file.id));
-        if late.is_empty() { Ok(()) } else { Err(Refusal::FilesChanged(late)) }
-    }
+/// A hunt starts after the fence, and would never see lines that came later with the lists from before it.
+pub(super) fn is_behind_fence(new: &PublishedFile, fence: Seq) -> bool {
+    matches!(new.outcome, FileOutcome::Indexed { .. })
+        && new.facts.read_as_of.is_some()
+        && new.facts.listed.version < fence
+}
 
+/// Whether a file has just the lines of the entry that it takes whole, and owes the hunts what that did.
+pub(super) fn only_moves(new: &PublishedFile, old: &FileEntry) -> bool {
+    new.file.version == old.file.version
+        && new.outcome == old.outcome
+        && (new.facts.reading, new.facts.listed) == (old.facts.reading, old.facts.listed)
+}
+
+impl Draft<'_> {
     pub(super) fn record_hunt(
         &mut self,
         files: &[HuntedFile],
