@@ -242,11 +242,11 @@ impl<'a> Session<'a> {
                 if !retired.any(|it| it.meta.id == segment && it.damaged.is_some()) {
                     return Err(Halt::Refused(SearchError::CursorExpired));
                 }
-            } else if self.sent == 0 && self.tries < MOST_TRIES {
+            } else if self.sent == 0 && self.tries < MOST_TRIES && self.question.snapshot.is_none() {
                 return Err(Halt::StartAgain);
             } else {
                 // Its lines can be read, so they are no gap. But a newer snapshot may have other versions of the
-                // files whose first lines were sent.
+                // files whose first lines were sent, and whoever gave this one compares the answer with others of it.
                 return Err(Halt::Refused(SearchError::SnapshotCollected));
             }
         }

@@ -251,6 +251,27 @@ async fn a_query_whose_segment_is_collected_starts_again() {
     Answer::of(events).await.assert_exact(&busy(&rig));
 }
 
+/// Its caller takes what it finds for the past of that snapshot.
+#[tokio::test(start_paused = true)]
+async fn one_that_was_given_its_snapshot_fails_and_shows_no_later_line() {
+    let mut rig = Rig::new(1).await;
+    let old = rig.publish(vec![vec![file(0, 50, 0..100)]]).await.remove(0);
+    let snapshot = Some(rig.nodes[0].catalog.confirmed().await.unwrap());
+    rig.publish(vec![vec![file(0, 50, 0..100)]]).await;
+    rig.commit(Command::Merge { inputs: vec![old.id], output: None, dropped: Vec::new() }).await;
+    for object in old.objects {
+        rig.bucket.delete(&index_path(object)).await.unwrap();
+    }
+    let error = match rig.nodes[0].searcher.search(SearchRequest { snapshot, ..request(BUSY) }).await {
+        Ok(events) => match futures::StreamExt::collect::<Vec<_>>(events).await.pop() {
+            Some(Event::Error { error }) => error,
+            last => panic!("{last:?}"),
+        },
+        Err(error) => error.to_string(),
+    };
+    assert_eq!(error, SearchError::SnapshotCollected.to_string());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_block_that_crashes_workers_costs_only_itself() {
     let mut rig = mixed(Config::default()).await;
