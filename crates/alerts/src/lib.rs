@@ -5,6 +5,7 @@
 
 mod batch;
 mod book;
+mod budget;
 mod checksums;
 mod counting;
 mod delivery;

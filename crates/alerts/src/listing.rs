@@ -17,7 +17,7 @@ use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 use crate::held::Account;
 use crate::spans::{self, Sought};
-use crate::stored::Backend;
+use crate::stored::{Backend, run_apart};
 use crate::triage::{Reader, Reason, State, Status, Touches, TriageEvent};
 use crate::{DeliveryState, RuleBook};
 
@@ -356,13 +356,22 @@ impl Selection {
 
     /// `touches` is None if the section's history is lost.
     pub fn alerts(&self, at: SectionRef, section: Section, touches: Option<&Touches>) -> Vec<ListedAlert> {
-        let holder = |name: &str| self.names.as_ref()?.holder_of(name);
         if !self.allows(&at, &section) {
             return Vec::new();
         }
+        self.among(&at, section.into_alerts(at.clone()).enumerate(), touches)
+    }
+
+    /// Takes alerts of a section that it [allows](Self::allows), each with its number there.
+    pub fn among(
+        &self,
+        at: &SectionRef,
+        alerts: impl DoubleEndedIterator<Item = (usize, ListedAlert)>,
+        touches: Option<&Touches>,
+    ) -> Vec<ListedAlert> {
+        let holder = |name: &str| self.names.as_ref()?.holder_of(name);
         let is_wanted = |mark| (self.first..=self.last).contains(&mark) && Some(mark) != self.skipped;
-        let alerts =
-            section.into_alerts(at.clone()).enumerate().filter(|(index, _)| is_wanted((at.place, *index)));
+        let alerts = alerts.filter(|(index, _)| is_wanted((at.place, *index)));
         let was_anothers = |name: &String| {
             name != EVERY_SOURCE && holder(name).is_some_and(|it| at.place.batch <= it.added_after)
         };
@@ -374,7 +383,7 @@ impl Selection {
             status: touches.map(|_| states[index].status()),
             reason: states[index].reason,
             assignee: states[index].assignee.map(str::to_owned),
-            ..self.with_delivery(&at, index as u64, alert)
+            ..self.with_delivery(at, index as u64, alert)
         });
         let AlertFilter { group, unrouted, .. } = &self.filter;
         let alerts =
@@ -424,11 +433,12 @@ pub(crate) async fn list(
         .map_ok(move |group: Vec<Triaged>| {
             future::try_join_all(group.into_iter().map(|(it, touches)| {
                 let (backend, account) = (backend_for(it.place.batch), account.clone());
-                let reading = it.read_or_stand_in(backend, book.clone());
-                async move {
-                    let (at, section) = reading.await?;
-                    Result::Ok((account.hold(&section)?, at, section, touches))
-                }
+                let book = book.clone();
+                run_apart(async move {
+                    let hold = move |section| Result::Ok((account.hold(&section)?, section));
+                    let (held, section) = it.read_or_stand_in(&backend, &book).await?.keep(hold).await??;
+                    Result::Ok((held, it, section, touches))
+                })
             }))
         })
         .try_buffered(GROUPS_AHEAD)

@@ -10,7 +10,7 @@ use spoor_model::{AlertId, RuleInfo};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::RuleBook;
-use crate::batch::{Appendix, Counted, Entry, RuleKey, Section, SectionRef, batch_at};
+use crate::batch::{Appendix, Counted, Entry, Opened, RuleKey, Section, SectionRef, batch_at};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
@@ -25,11 +25,18 @@ impl Section {
 }
 
 impl SectionRef {
-    pub async fn read_or_stand_in(self, backend: Backend, book: RuleBook) -> Result<(Self, Section)> {
-        let error = match self.read(&backend).await {
-            Err(error @ AlertsError::Damaged(_)) => error,
-            outcome => return Ok((self, outcome?)),
-        };
+    /// For a listing or a lookup.
+    pub async fn read_or_stand_in(&self, backend: &Backend, book: &RuleBook) -> Result<Opened> {
+        let room = &backend.rooms.queries;
+        match room.read(self, backend).await {
+            Err(error @ AlertsError::Damaged(_)) => {
+                Ok(room.admit(self.stand_in(&error, backend, book).await?).await)
+            }
+            outcome => outcome,
+        }
+    }
+
+    pub async fn stand_in(&self, error: &AlertsError, backend: &Backend, book: &RuleBook) -> Result<Section> {
         tracing::error!(%error, alerts = self.matches, "the evidence of some alerts cannot be read");
         let snapshot = backend.catalog.latest();
         let rules = match book.as_written(&snapshot).await {
@@ -53,7 +60,7 @@ impl SectionRef {
         };
         let batch = batch_at(&backend.catalog.ledger(), self.place.batch).await?;
         let appendix = batch.as_ref().map(Appendix::of).transpose()?.unwrap_or_default();
-        let ids = appendix.remains(&backend, self.place.section).await?.map(|it| it.ids).unwrap_or_default();
+        let ids = appendix.remains(backend, self.place.section).await?.map(|it| it.ids).unwrap_or_default();
         let entry = |index| Entry {
             id: ids.get(index as usize).copied().unwrap_or_else(|| self.stand_in_id(index)),
             file: String::new(),
@@ -65,13 +72,12 @@ impl SectionRef {
         };
         let source =
             snapshot.source(self.label.source).map_or(REMOVED, |state| &state.source.name).to_owned();
-        let section = Section {
+        Ok(Section {
             rule: Arc::new(rule),
             source,
             entries: (0..self.matches).map(entry).collect(),
             groups: Default::default(),
-        };
-        Ok((self, section))
+        })
     }
 
     /// For an alert whose own ID is lost too. A section's differ only in their last bytes, so one entry of the index of IDs finds them all.

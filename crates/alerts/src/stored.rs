@@ -12,12 +12,17 @@ use spoor_model::{AlertBatchMeta, Environment, ObjectId, ObjectKind, Seq, Timest
 use spoor_seal::ClusterKey;
 use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 
+use crate::batch::ReadingRoom;
+use crate::budget::Budget;
 use crate::error::{AlertsError, Result};
 use crate::patience::{LOOK_AGAIN_AFTER, Patience};
 
 const FORMAT: u8 = 1;
 const ZSTD_LEVEL: i32 = 1;
+const READING_BYTES_PER_CORE: usize = 96 << 20;
+const TURNS_BYTES_PER_CORE: usize = 32 << 20;
 
 /// For values kept in the catalog, which has checksums of its own.
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
@@ -56,14 +61,43 @@ pub(crate) async fn compute<T: Send + 'static>(work: impl FnOnce() -> T + Send +
     tokio::task::spawn_blocking(work).await.map_err(|error| AlertsError::Unavailable(error.to_string()))
 }
 
+/// For a read ahead. It goes on while nobody polls it, so it never sits on room that others wait for.
+pub(crate) fn run_apart<T: Send + 'static>(
+    read: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> {
+    let task = AbortOnDropHandle::new(tokio::spawn(read));
+    async { task.await.map_err(|error| AlertsError::Unavailable(error.to_string()))? }
+}
+
 #[derive(Clone)]
 pub(crate) struct Backend {
     pub catalog: Catalog,
     pub environment: Environment,
     pub cluster_key: ClusterKey,
     pub store_clock: StoreClock,
+    pub rooms: Arc<Rooms>,
     reader: Reader,
     patience: Patience,
+}
+
+/// A node's memory for reading recorded alerts. Delivery has its own, so that no caller can hold it up.
+pub(crate) struct Rooms {
+    /// For all destinations and rules together.
+    pub delivery: ReadingRoom,
+    /// What their turns keep until the receivers have answered.
+    pub turns: Budget,
+    /// For listings, lookups and the index of IDs.
+    pub queries: ReadingRoom,
+}
+
+impl Rooms {
+    fn for_cores(cores: usize) -> Self {
+        Self {
+            delivery: ReadingRoom::new(cores * READING_BYTES_PER_CORE),
+            turns: Budget::new(cores * TURNS_BYTES_PER_CORE),
+            queries: ReadingRoom::new(cores * READING_BYTES_PER_CORE),
+        }
+    }
 }
 
 /// The time by the store of the index, if that has told it. It makes no request.
@@ -91,6 +125,7 @@ impl Backend {
 
     pub fn new(catalog: Catalog, store: Store, environment: Environment) -> Self {
         Self {
+            rooms: Rooms::for_cores(catalog.me().cores.max(1) as usize).into(),
             catalog,
             environment,
             cluster_key: ClusterKey::default(),

@@ -1,13 +1,16 @@
-//! Shards that count side by side hold their matches, and little else. The allocator keeps what they needed at once.
+//! Counting and delivery hold what they need, and little else. The allocator keeps what they needed at once.
 
 #[expect(dead_code, reason = "the other test program uses the rest")]
 #[path = "alerts/fixture.rs"]
 mod fixture;
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fixture::{Cluster, seconds};
+use futures::future::join_all;
+use spoor_alerts::DestinationKind::{Slack, Webhook};
 
 struct Peak {
     now: AtomicUsize,
@@ -86,4 +89,30 @@ async fn thirty_shards_take_turns_to_count_a_crowd() {
     assert_eq!(node.all_ids().await.len(), 30);
     // The groups of one rule take 15 MiB.
     assert!(grown < 250 << 20, "{} MiB", grown >> 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_of_long_lines_reaches_many_destinations_in_little_memory() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.add_rules((0..4).map(|at| format!("id: r{at}\nquery: evil\ndedup: {{by: [n], for: 1h}}\n"))).await;
+    let line = |n| format!("{{\"act\":\"evil\",\"n\":{n},\"script\":\"{}\"}}\n", "a b ".repeat(5_000));
+    node.land("storm.json", &String::from_iter((0..1_000).map(line))).await;
+
+    let before = PEAK.now.load(Relaxed);
+    PEAK.most.store(before, Relaxed);
+    let names = Vec::from_iter((0..12).map(|at| format!("d{at}")));
+    for (name, kind) in names.iter().zip([Webhook, Webhook, Slack].into_iter().cycle()) {
+        node.add_destination(name, kind).await;
+    }
+    for replayed in join_all(names.iter().map(|name| node.alerts.replay(name, None))).await {
+        assert_eq!(replayed, Ok(4_000));
+    }
+    for name in &names {
+        assert_eq!(node.drained(name).await.delivered, 4_000);
+    }
+    let grown = PEAK.most.load(Relaxed) - before;
+    assert_eq!(BTreeSet::from_iter(cluster.receiver.ids("d0")), node.all_ids().await);
+    // The lines of one rule take 20 MB, and 36 turns may be under way.
+    assert!(grown < 100 << 20, "{} MiB", grown >> 20);
 }

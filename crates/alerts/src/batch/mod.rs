@@ -11,6 +11,7 @@ mod period;
 mod recorded;
 mod reframed;
 mod revision;
+mod room;
 mod salvage;
 mod sighting;
 mod topics;
@@ -36,6 +37,7 @@ pub use self::period::{FoundLine, PeriodAnswer};
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::reframed::MatchedTexts;
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
+pub(crate) use self::room::{Opened, ReadingRoom};
 pub(crate) use self::salvage::leave_traces;
 pub(crate) use self::sighting::{FirstSighting, Sighting};
 use self::topics::Topics;
@@ -281,11 +283,6 @@ impl SectionRef {
             Ok(section) => self.checked(section),
             Err(_) => self.read(backend).await,
         }
-    }
-
-    /// It never returns if no other node can read it.
-    pub async fn read_through_peers(&self, backend: &Backend) -> Result<Section> {
-        self.checked(unpack(&backend.catalog.read_through_peers(self.object, self.bytes.clone()).await)?)
     }
 
     /// Takes it from the whole of its batch.

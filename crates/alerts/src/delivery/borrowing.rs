@@ -3,14 +3,14 @@
 //! The duty stays here through a hitch. The node goes on trying one such read itself, and gives the duty up if that
 //! keeps failing. See journal/stalls-in-the-check.md.
 
-use std::future::pending;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::batch::{Section, SectionRef};
+use crate::batch::SectionRef;
 use crate::error::AlertsError;
 use crate::stored::Backend;
 
@@ -35,17 +35,17 @@ impl Borrower {
     }
 
     /// To be raced with the node's own read, which alone may find the section damaged.
-    pub async fn read(&self, at: &SectionRef) -> Section {
+    pub async fn fetch(&self, at: &SectionRef) -> Bytes {
         if !self.is_borrowing() {
             sleep(BORROW_AFTER).await;
         }
-        let Ok(section) = at.read_through_peers(&self.backend).await else { return pending().await };
+        let frame = at.fetch_through_peers(&self.backend).await;
         if !self.is_borrowing() {
             tracing::warn!(duty = self.duty, "reads of alerts hang here, so other nodes make them");
             let own_try = keep_trying(self.backend.clone(), self.duty.clone(), at.clone());
             *self.own_try.lock() = Some(AbortOnDropHandle::new(tokio::spawn(own_try)));
         }
-        section
+        frame
     }
 }
 

@@ -10,15 +10,17 @@ use spoor_model::Level;
 
 use super::Request;
 use super::context::Context;
+use super::news::News;
 use crate::ListedAlert;
 use crate::destination::Secrets;
 use crate::destination::aside::Stretch;
 
 pub(super) const SAMPLES: usize = 3;
-const LISTED_IDS: usize = 50;
+pub(super) const LISTED_IDS: usize = 50;
 const SLACK_SECTION_CHARS: usize = 3_000;
 const PAGERDUTY_SUMMARY_CHARS: usize = 1_024;
-const LINE_CHARS: usize = 1_500;
+/// No other text is shown at greater length.
+pub(super) const LINE_CHARS: usize = 1_500;
 const PROSE_CHARS: usize = 500;
 
 pub(super) struct Digest<'a> {
@@ -26,10 +28,9 @@ pub(super) struct Digest<'a> {
     pub is_of_whole_sections: bool,
     /// False if the logs' text has been taken out of the alerts.
     pub has_text: bool,
-    /// The first of the alerts. Never empty.
-    pub alerts: &'a [ListedAlert],
-    /// The places of those that are no repeats within a group. Never empty.
-    pub news: &'a [usize],
+    pub news: &'a News,
+    /// Those of `news`, as they are to be shown. Never empty.
+    pub samples: &'a [ListedAlert],
     pub context: &'a Context<'a>,
 }
 
@@ -47,10 +48,10 @@ fn indicator_of(alert: &ListedAlert) -> Option<String> {
 
 impl Digest<'_> {
     fn headline(&self) -> String {
-        let (ListedAlert { title, historical, .. }, level) = (&self.alerts[0], self.turn.level);
+        let (ListedAlert { title, historical, .. }, level) = (self.news.first(), self.turn.level);
         let (kind, plural) =
             (if *historical { "historical " } else { "" }, if self.turn.alerts == 1 { "" } else { "s" });
-        let groups = match self.news.iter().filter(|&&index| self.alerts[index].group.is_some()).count() {
+        let groups = match self.news.new_groups {
             0 | 1 => String::new(),
             new => format!(", of at least {new} new groups"),
         };
@@ -58,14 +59,14 @@ impl Digest<'_> {
     }
 
     fn command(&self) -> String {
-        let historical = self.alerts[0].historical;
+        let historical = self.news.first().historical;
         let destination =
             self.context.routed_name().map_or(String::new(), |name| format!(" --destination {name}"));
         let level = match self.context.destination.min_level {
             Level::Informational => String::new(),
             level => format!(" --min-level {level:?}").to_lowercase(),
         };
-        let (first, (place, entry)) = (&self.alerts[0].cursor, self.turn.last);
+        let (first, (place, entry)) = (&self.news.first().cursor, self.turn.last);
         let range = match first.rsplit_once('.').filter(|_| self.is_of_whole_sections) {
             Some((first_place, _)) => format!("{first_place}..{place}"),
             None => format!("{first}..{place}.{entry}"),
@@ -75,11 +76,7 @@ impl Digest<'_> {
 
     /// It is there to be pasted into a shell.
     fn command_for_rule(&self) -> String {
-        format!("spoor alerts --rule='{}'", inert(&self.alerts[0].rule, 300).replace('\'', r"'\''"))
-    }
-
-    fn samples(&self) -> impl Iterator<Item = &ListedAlert> {
-        self.news.iter().take(SAMPLES).map(|&index| &self.alerts[index])
+        format!("spoor alerts --rule='{}'", inert(&self.news.first().rule, 300).replace('\'', r"'\''"))
     }
 
     /// Says that this message stands for later alerts too.
@@ -91,7 +88,7 @@ impl Digest<'_> {
 
     /// Their texts and addresses. No log has a say in either.
     fn links(&self) -> impl Iterator<Item = (&str, String)> {
-        let alert = self.samples().next().and_then(|alert| self.context.link_to(alert));
+        let alert = self.samples.first().and_then(|alert| self.context.link_to(alert));
         [("Open the alert", alert), ("Runbook", self.context.runbook_url())]
             .into_iter()
             .filter_map(|(text, url)| Some((text, url?)))
@@ -99,10 +96,6 @@ impl Digest<'_> {
 
     fn line(&self, alert: &ListedAlert) -> String {
         inert(if self.has_text { &alert.raw } else { "(A message with the line was rejected.)" }, LINE_CHARS)
-    }
-
-    fn ids(&self) -> Vec<&str> {
-        self.alerts.iter().take(LISTED_IDS).map(|alert| alert.id.as_str()).collect()
     }
 
     /// All but the links are plain-text blocks, in which Slack makes no link, mention or markup of anything.
@@ -135,9 +128,9 @@ impl Digest<'_> {
             let repeats = self.repeats_of(alert).map_or(String::new(), |text| format!("{text}\n"));
             section(format!("{} {place}{finding}{listed}\n{repeats}{}", alert.time, self.line(alert)))
         };
-        let ListedAlert { rule, rule_version, author, .. } = &self.alerts[0];
+        let ListedAlert { rule, rule_version, author, .. } = self.news.first();
         let author = author.as_ref().map_or(String::new(), |author| format!(", by {}", inert(author, 300)));
-        let ids = self.ids();
+        let ids = &self.news.ids;
         let others = if self.turn.alerts > ids.len() as u64 {
             format!(" and {} more", self.turn.alerts - ids.len() as u64)
         } else {
@@ -151,7 +144,7 @@ impl Digest<'_> {
         let steps = self.context.guidance.runbook.as_ref().filter(|_| self.context.runbook_url().is_none());
         blocks.extend(self.context.guidance.description.iter().map(|text| section(prose(text))));
         blocks.extend(steps.map(|steps| section(format!("Runbook: {}", prose(steps)))));
-        blocks.extend(self.samples().map(sample));
+        blocks.extend(self.samples.iter().map(sample));
         let link = |(text, url): (_, String)| format!("<{}|{text}>", escaped(&url.replace('|', "%7C")));
         // One block for each, since a block's length is limited.
         for link in self.links().map(link).filter(|link| link.len() <= SLACK_SECTION_CHARS) {
@@ -175,7 +168,7 @@ impl Digest<'_> {
     /// PagerDuty files an event under any open incident with its key, and tells nobody. So the key is that of
     /// exactly these alerts, and only a repeat of this message shares it.
     pub fn for_pagerduty(&self, secrets: &Secrets) -> Request {
-        let first = &self.alerts[0];
+        let first = self.news.first();
         let sample = |alert: &ListedAlert| {
             let mut window = alert.window.clone();
             for (field, value) in window.iter_mut().flat_map(|window| &mut window.group) {
@@ -213,9 +206,9 @@ impl Digest<'_> {
                     "description": self.context.guidance.description.as_deref().map(prose),
                     "runbook": self.context.guidance.runbook.as_deref().map(prose),
                     "count": self.turn.alerts,
-                    "ids": self.ids(),
+                    "ids": &self.news.ids,
                     "all_alerts": self.command(),
-                    "alerts": self.samples().map(sample).collect::<Vec<_>>(),
+                    "alerts": self.samples.iter().map(sample).collect::<Vec<_>>(),
                 },
             },
         });

@@ -3,33 +3,36 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, future, stream};
-use spoor_catalog::SIXTH;
+use futures::{StreamExt, stream};
 use spoor_rules::Guidance;
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 
-use super::borrowing::Borrower;
 use super::context::Context;
 use super::digest::{Digest, SAMPLES};
+use super::excerpt::{Excerpt, without_log_text};
 use super::news::News;
+use super::reading::TurnReader;
 use super::schedule::{Allowance, Fault, Form, Queue};
-use super::turn::{ALERTS_PER_TURN, Piece, Turn};
+use super::turn::{ALERTS_PER_TURN, Turn};
 use super::{Outcome, Request, Sender, webhook};
-use crate::batch::READ_AHEAD;
+use crate::budget::Room;
 use crate::destination::announced::Announced;
 use crate::destination::aside::{Mark, Stretch};
 use crate::destination::cursor::Attempt;
 use crate::destination::{Destination, Secrets};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute};
-use crate::{DestinationKind, ListedAlert, RuleBook};
+use crate::{DestinationKind, RuleBook};
 
 /// A message goes without its rule's description rather than wait longer for the rules to be read.
 const PATIENCE_WITH_RULES: Duration = Duration::from_secs(1);
 
 pub(super) struct Job {
     pub backend: Backend,
-    pub borrower: Arc<Borrower>,
+    pub reader: TurnReader,
+    /// For one turn of this destination that finds the node's budget used up, so that others cannot hold it up.
+    pub reserve: Arc<Semaphore>,
     pub rules: RuleBook,
     pub sender: Arc<dyn Sender>,
     pub destination: Arc<Destination>,
@@ -72,7 +75,14 @@ struct Envelope<'a> {
     secrets: Secrets,
     context: Context<'a>,
     turn: Stretch,
-    news: News,
+    excerpt: &'a Excerpt,
+}
+
+/// A turn that has been read.
+struct Prepared {
+    turn: Turn,
+    excerpt: Excerpt,
+    _room: Room,
 }
 
 impl Job {
@@ -99,30 +109,35 @@ impl Job {
 
     async fn deliver(&self) -> Result<Report> {
         let secrets = self.destination.secrets(&self.backend.cluster_key)?;
-        let (mut turn, mut alerts) = self.prepare(self.is_digest().then_some(SAMPLES as u64)).await?;
-        if self.is_digest() && alerts[0].group.is_some() {
-            (turn, alerts) = self.prepare(Some(ALERTS_PER_TURN)).await?;
+        let mut prepared = self.prepare(self.is_digest().then_some(SAMPLES as u64)).await?;
+        if self.is_digest() && prepared.excerpt.first().group.is_some() {
+            drop(prepared);
+            prepared = self.prepare(Some(ALERTS_PER_TURN)).await?;
         }
-        if alerts[0].unreadable {
+        if prepared.excerpt.stands_in() {
             if !self.allowance.may_stand_in {
-                return Ok(self.unsent(Fault::Unreadable, alerts[0].raw.clone()));
+                return Ok(self.unsent(Fault::Unreadable, prepared.excerpt.first().raw.clone()));
             }
             // A digest has read only its first few, and more may be unreadable.
             if self.is_digest() {
-                (turn, alerts) = self.prepare(None).await?;
+                drop(prepared);
+                prepared = self.prepare(None).await?;
             }
         }
-        // A program is sent every alert, and can group them itself.
-        let news = if self.is_digest() { News::among(&alerts, &self.announced) } else { News::default() };
-        if self.is_digest() && news.alerts.is_empty() {
+        let Prepared { turn, excerpt, _room } = prepared;
+        if matches!(&excerpt, Excerpt::ForPeople(news) if news.samples.is_empty()) {
             // Nothing is known of those that were not read.
-            return Ok(Report::Delivered(turn.first_pieces(turn.pieces.len()), Form::Repeats, news.groups));
+            return Ok(Report::Delivered(
+                turn.first_pieces(turn.pieces.len()),
+                Form::Repeats,
+                Announced::default(),
+            ));
         }
-        let guidance = self.guidance(&alerts[0].rule).await.unwrap_or_default();
+        let guidance = self.guidance(&excerpt.first().rule).await.unwrap_or_default();
         let context =
             Context { destination: &self.destination, page_url: self.page_url.as_deref(), guidance };
-        let envelope = Envelope { secrets, context, turn: turn.stretch, news };
-        Ok(self.send_all(turn, &alerts, envelope).await)
+        let envelope = Envelope { secrets, context, turn: turn.stretch, excerpt: &excerpt };
+        Ok(self.send_all(turn, envelope).await)
     }
 
     async fn guidance(&self, rule: &str) -> Option<Guidance> {
@@ -134,53 +149,36 @@ impl Job {
         compute(move || rule.guidance()).await.ok()
     }
 
-    /// The turn's alerts are all real, or all stand-ins.
-    async fn prepare(&self, samples: Option<u64>) -> Result<(Turn, Vec<ListedAlert>)> {
+    async fn prepare(&self, samples: Option<u64>) -> Result<Prepared> {
         let ledger = self.backend.catalog.ledger();
         let turn =
             Turn::gather(&ledger, &self.destination, self.queue, self.from, self.wanted, samples).await?;
-        let mut first = None;
-        let reads = stream::iter(turn.pieces.clone()).map(|piece| self.read(piece)).buffered(READ_AHEAD);
-        let alike = reads.try_take_while(|alerts: &Vec<ListedAlert>| {
-            future::ok(*first.get_or_insert(alerts[0].unreadable) == alerts[0].unreadable)
-        });
-        let read: Vec<_> = self.backend.catalog.attend(&self.duty(), alike.try_collect()).await?;
-        let is_whole = read.len() == turn.pieces.len() && !read[0][0].unreadable;
-        Ok((
-            if is_whole { turn } else { turn.first_pieces(read.len()) },
-            read.into_iter().flatten().collect(),
-        ))
-    }
-
-    async fn read(&self, Piece { section, entries }: Piece) -> Result<Vec<ListedAlert>> {
-        // The schedule does the waiting, so that other rules go on meanwhile.
-        let (at, section) = tokio::select! {
-            biased;
-            own = section.clone().read_or_stand_in(self.backend.without_waiting(), self.rules.clone()) => own?,
-            borrowed = self.borrower.read(&section) => (section, borrowed),
+        let excerpt = match self.is_digest() {
+            true => Excerpt::ForPeople(News::since(self.announced.clone()).into()),
+            false => Excerpt::ForProgram {
+                drafts: Vec::new(),
+                may_leave_out_text: self.allowance.may_leave_out_text,
+            },
         };
-        let alerts = section.into_alerts(at).take(entries.end as usize).skip(entries.start as usize);
-        let history = crate::History::of(&self.backend.catalog.latest());
-        // A Sigma rule that format 5 saved may have `dedup`, of which its nodes keep no table.
-        let has_groups = self.backend.catalog.format() >= SIXTH;
-        let alerts = alerts.map(|alert| ListedAlert {
-            cursor: history.cursor_of(alert.cursor),
-            group: alert.group.filter(|_| has_groups),
-            ..alert
-        });
-        Ok(alerts.map(without_bulk).collect())
+        let _room = tokio::select! {
+            biased;
+            room = self.backend.rooms.turns.take(excerpt.bytes_for(turn.alerts_to_read())) => room,
+            Ok(room) = self.reserve.clone().acquire_owned() => room,
+        };
+        let (turn, excerpt) = self.reader.read(turn, excerpt).await?;
+        Ok(Prepared { turn, excerpt, _room })
     }
 
-    async fn send_all(&self, turn: Turn, alerts: &[ListedAlert], envelope: Envelope<'_>) -> Report {
-        // Stand-ins go in one message, so that no attempt counts them as sent once the real ones are back.
-        let stands_in = alerts[0].unreadable;
-        let per_message = if self.is_digest() || stands_in { alerts.len() } else { webhook::IDS_PER_MESSAGE };
+    async fn send_all(&self, turn: Turn, envelope: Envelope<'_>) -> Report {
+        let (stands_in, messages) = (envelope.excerpt.stands_in(), envelope.excerpt.messages());
+        // All but a turn's last message are full.
+        let first_messages =
+            |count| turn.first_alerts(count * webhook::IDS_PER_MESSAGE).filter(|_| count < messages);
         let already_sent = self.attempt.filter(|_| !stands_in).map_or(0, |attempt| attempt.messages_sent);
         // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
         let is_wary = self.attempt.is_some() || self.queue.is_aside;
         let at_once = if is_wary { 1 } else { self.allowance.messages_at_once };
-        let messages = alerts.chunks(per_message).skip(already_sent);
-        let sends = Vec::from_iter(messages.map(|alerts| self.send(alerts, &envelope)));
+        let sends = Vec::from_iter((already_sent..messages).map(|message| self.send(message, &envelope)));
         let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
         let mut form = if stands_in { Form::StandIns } else { Form::Whole };
         while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
@@ -189,57 +187,60 @@ impl Job {
             }
             let Some((fault, reason)) = fault_of(outcome, self.destination.kind) else {
                 let attempt = Attempt { alerts: turn.stretch.alerts, messages_sent: messages_sent + 1 };
-                let sent = Some(attempt.messages_sent * per_message).filter(|sent| *sent < alerts.len());
-                if let Some(accepted) = sent.and_then(|sent| turn.first_alerts(sent)) {
+                if let Some(accepted) = first_messages(attempt.messages_sent) {
                     // Nobody listens once the duty has moved.
                     let _ = self.headway.send((self.queue, Headway { attempt, accepted }));
                 }
                 continue;
             };
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
-            let accepted =
-                turn.first_alerts(messages_sent * per_message).filter(|_| messages_sent > already_sent);
+            let accepted = first_messages(messages_sent).filter(|_| messages_sent > already_sent);
             return Report::Failed(Failed { reason, fault, attempt, turn: Some(turn), accepted });
         }
         drop(outcomes);
-        Report::Delivered(turn, form, envelope.news.groups)
+        let groups = match envelope.excerpt {
+            Excerpt::ForPeople(news) => news.groups.clone(),
+            Excerpt::ForProgram { .. } => Announced::default(),
+        };
+        Report::Delivered(turn, form, groups)
     }
 
     /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, and
     /// the whole is offered once more if it succeeds, so a receiver that was only down for a while gets the text.
-    async fn send(&self, alerts: &[ListedAlert], envelope: &Envelope<'_>) -> (Outcome, bool) {
-        let outcome = self.sender.send(self.request(alerts, true, envelope)).await;
+    async fn send(&self, message: usize, envelope: &Envelope<'_>) -> (Outcome, bool) {
+        let outcome = self.sender.send(self.request(message, true, envelope)).await;
         let is_rejected =
             matches!(fault_of(outcome.clone(), self.destination.kind), Some((Fault::Rejected, _)));
         if !is_rejected || !self.allowance.may_leave_out_text {
             return (outcome, false);
         }
-        let bare = Vec::from_iter(alerts.iter().map(without_log_text));
-        let outcome = self.sender.send(self.request(&bare, false, envelope)).await;
+        let outcome = self.sender.send(self.request(message, false, envelope)).await;
         let is_accepted = |outcome: &Outcome| matches!(outcome, Outcome::Accepted);
         let has_text = is_accepted(&outcome)
-            && is_accepted(&self.sender.send(self.request(alerts, true, envelope)).await);
+            && is_accepted(&self.sender.send(self.request(message, true, envelope)).await);
         (outcome, !has_text)
     }
 
-    fn request(&self, alerts: &[ListedAlert], has_text: bool, envelope: &Envelope) -> Request {
-        let Envelope { secrets, context, turn, news } = envelope;
-        let digest = Digest {
-            turn: *turn,
-            context,
-            news: &news.alerts,
-            is_of_whole_sections: !self.queue.is_aside,
-            has_text,
-            alerts,
+    fn request(&self, message: usize, has_text: bool, envelope: &Envelope) -> Request {
+        let Envelope { secrets, context, turn, excerpt } = envelope;
+        let news = match excerpt {
+            Excerpt::ForPeople(news) => news,
+            Excerpt::ForProgram { drafts, .. } => {
+                let (now, shared_time) = (self.backend.environment.now(), self.backend.shared_time());
+                return webhook::message(&drafts[message], has_text, context).signed(
+                    secrets,
+                    now,
+                    shared_time,
+                );
+            }
         };
+        let bare = Vec::from_iter(news.samples.iter().map(without_log_text));
+        let samples = if has_text { &news.samples } else { &bare };
+        let is_of_whole_sections = !self.queue.is_aside;
+        let digest = Digest { turn: *turn, context, news, samples, is_of_whole_sections, has_text };
         match self.destination.kind {
-            DestinationKind::Webhook => webhook::message(alerts, has_text, context).signed(
-                secrets,
-                self.backend.environment.now(),
-                self.backend.shared_time(),
-            ),
             DestinationKind::Slack => digest.for_slack(secrets),
-            DestinationKind::Pagerduty => digest.for_pagerduty(secrets),
+            _ => digest.for_pagerduty(secrets),
         }
     }
 }
@@ -257,23 +258,4 @@ fn fault_of(outcome: Outcome, kind: DestinationKind) -> Option<(Fault, String)> 
         Outcome::Broken { reason } if kind != DestinationKind::Webhook => (Fault::Outage, reason),
         Outcome::Broken { reason } | Outcome::Rejected { reason } => (Fault::Rejected, reason),
     })
-}
-
-/// A firewall before the receiver may take a logged exploit for an attack on itself.
-fn without_log_text(alert: &ListedAlert) -> ListedAlert {
-    let mut bare =
-        ListedAlert { raw: String::new(), file: String::new(), indicator: None, row: None, ..alert.clone() };
-    bare.first_seen.iter_mut().for_each(serde_json::Map::clear);
-    // It may name a file.
-    bare.unconfirmed.iter_mut().for_each(String::clear);
-    bare.window.iter_mut().for_each(|window| window.group.clear());
-    bare
-}
-
-/// No message could hold the rest of a longer line, and a turn must fit in memory whatever its lines.
-fn without_bulk(mut alert: ListedAlert) -> ListedAlert {
-    alert.row.take_if(|row| alert.period.is_some() && row.to_string().len() > webhook::MAX_BODY_BYTES);
-    alert.raw.truncate(alert.raw.floor_char_boundary(webhook::MAX_BODY_BYTES));
-    alert.raw.shrink_to_fit();
-    alert
 }

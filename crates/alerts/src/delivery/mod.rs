@@ -6,9 +6,11 @@
 mod borrowing;
 mod context;
 mod digest;
+mod excerpt;
 mod http;
 mod job;
 mod news;
+mod reading;
 mod recheck;
 mod refusal;
 mod request;
@@ -24,13 +26,14 @@ use std::time::Duration;
 use futures::future::{BoxFuture, OptionFuture};
 use spoor_catalog::{Ledger, RegisterChange, RegisterUpdate};
 use spoor_model::Seq;
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use self::borrowing::Borrower;
 use self::job::{Failed, Headway, Job, Report};
+use self::reading::TurnReader;
 use self::recheck::recheck;
 use self::schedule::{Fault, Form, Next, Queue, Remedy, Schedule};
 use self::turn::Turn;
@@ -97,7 +100,7 @@ async fn deliver(
                 let Some(version) = outcome? else { return Ok(()) };
                 (deliverer.cursor_version, saving) = (version, None);
                 // One rule's success would hide that another's alerts cannot be read here.
-                if deliverer.cursor.backlog() == 0 && !deliverer.borrower.is_borrowing() {
+                if deliverer.cursor.backlog() == 0 && !deliverer.reader.borrower.is_borrowing() {
                     backend.catalog.duty_worked(&settings_register(name));
                 }
             }
@@ -139,7 +142,8 @@ async fn deliver(
 
 struct Deliverer<'a> {
     backend: &'a Backend,
-    borrower: Arc<Borrower>,
+    reader: TurnReader,
+    reserve: Arc<Semaphore>,
     rules: &'a RuleBook,
     config: &'a Config,
     destination: Arc<Destination>,
@@ -178,7 +182,8 @@ impl<'a> Deliverer<'a> {
         let destination = Arc::new(destination);
         Self {
             backend,
-            borrower: Arc::new(Borrower::new(backend, duty)),
+            reader: TurnReader::new(backend, rules, duty),
+            reserve: Semaphore::new(1).into(),
             rules,
             config,
             destination,
@@ -242,7 +247,8 @@ impl<'a> Deliverer<'a> {
             };
             let job = Job {
                 backend: self.backend.clone(),
-                borrower: self.borrower.clone(),
+                reader: self.reader.clone(),
+                reserve: self.reserve.clone(),
                 rules: self.rules.clone(),
                 sender: self.config.sender.clone(),
                 destination: self.destination.clone(),

@@ -29,7 +29,7 @@ pub(super) async fn recheck(backend: Backend, unreadable: Unreadable, start: Pla
     let (ledger, backend) = (&backend.catalog.ledger(), &backend.without_waiting());
     let if_readable = |(place, stretches)| async move {
         match section_at(ledger, place).await {
-            Ok(Some(section)) if section.read(backend).await.is_ok() => stretches,
+            Ok(Some(section)) if backend.rooms.delivery.read(&section, backend).await.is_ok() => stretches,
             _ => Vec::new(),
         }
     };

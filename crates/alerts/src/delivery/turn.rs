@@ -104,6 +104,11 @@ impl Turn {
         Err(AlertsError::Damaged("the catalog has fewer alerts than are waiting".to_owned()))
     }
 
+    /// How many alerts will be read.
+    pub fn alerts_to_read(&self) -> usize {
+        self.pieces.iter().map(|piece| (piece.entries.end - piece.entries.start) as usize).sum()
+    }
+
     /// The turn of only its first so many pieces, which must be one or more.
     pub fn first_pieces(&self, count: usize) -> Self {
         let mut turn = Self::of(self.stretch.from, self.pieces[0].clone());

@@ -8,7 +8,7 @@ use spoor_model::ObjectKind;
 
 use super::index::{Index, REGISTER, split};
 use super::run::{Entry, Run, Shard, key_of};
-use crate::batch::{READ_AHEAD, batch_at, sections_of};
+use crate::batch::{READ_AHEAD, Section, batch_at, sections_of};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute};
 
@@ -93,22 +93,21 @@ async fn retry_unread(
 
 /// No entries if any of the batch's alerts cannot be read.
 async fn read(backend: &Backend, batch: RecordedBatch) -> Result<(AlertPosition, Option<Vec<Entry>>)> {
-    let mut sections = sections_of(&batch)?;
-    sections.retain(|section| section.label.alerts);
-    if sections.is_empty() {
+    let sections = sections_of(&batch)?;
+    if !sections.iter().any(|section| section.label.alerts) {
         return Ok((batch.position, Some(Vec::new())));
     }
     let entries = async {
+        let room = &backend.rooms.queries;
+        let _room = room.for_frames(&sections).await;
         let object = backend.read_once(ObjectKind::Alerts, batch.meta.object, None).await?;
-        compute(move || {
-            let mut entries = Vec::new();
-            for section in sections {
-                let ids = section.within(&object)?.entries.into_iter().map(|entry| entry.id);
-                entries.extend(ids.chain([section.stand_in_id(0)]).map(|id| (key_of(id), section.place)));
-            }
-            Ok(entries)
-        })
-        .await?
+        let mut entries = Vec::new();
+        for at in sections.iter().filter(|section| section.label.alerts) {
+            let ids = |section: Section| Vec::from_iter(section.entries.iter().map(|entry| entry.id));
+            let ids = room.open(at, at.frame_in(&object)).await?.keep(ids).await?;
+            entries.extend(ids.into_iter().chain([at.stand_in_id(0)]).map(|id| (key_of(id), at.place)));
+        }
+        Ok(entries)
     };
     match entries.await {
         Ok(entries) => Ok((batch.position, Some(entries))),

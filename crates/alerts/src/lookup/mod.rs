@@ -7,6 +7,8 @@ mod index;
 mod indexing;
 mod run;
 
+use std::sync::Arc;
+
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use spoor_catalog::Ledger;
@@ -16,11 +18,11 @@ use self::index::Index;
 pub(crate) use self::index::REGISTER;
 pub(crate) use self::indexing::run as keep_index;
 use self::run::{Key, Run, key_of};
-use crate::batch::{Place, READ_AHEAD, SectionRef, batch_at, section_at, sections_of};
+use crate::batch::{Place, READ_AHEAD, Section, SectionRef, batch_at, section_at, sections_of};
 use crate::error::{AlertsError, Result};
 use crate::listing::Selection;
 use crate::spans::{self, Sought};
-use crate::stored::Backend;
+use crate::stored::{Backend, run_apart};
 use crate::triage::Reader;
 use crate::{AlertFilter, ListedAlert, RuleBook};
 
@@ -32,7 +34,7 @@ pub(crate) async fn find(
     filter: AlertFilter,
 ) -> Result<Option<ListedAlert>> {
     let ledger = backend.catalog.confirmed_ledger().await?;
-    let selection = Selection::new(filter, ledger.snapshot())?;
+    let selection = Arc::new(Selection::new(filter, ledger.snapshot())?);
     let mut index = Index::of(ledger.snapshot())?;
     let places = match places_of(backend, &index, key_of(id)).await {
         Err(AlertsError::Damaged(cause)) => {
@@ -42,24 +44,30 @@ pub(crate) async fn find(
         }
         places => places?,
     };
-    let read = |section: SectionRef| section.read_or_stand_in(backend.without_waiting(), book.clone());
+    let read = |at: SectionRef| {
+        let (backend, book, selection) = (backend.without_waiting(), book.clone(), selection.clone());
+        run_apart(async move {
+            let opened = at.read_or_stand_in(&backend, &book).await?;
+            opened.keep(move |section| (search(&at, section, id, &selection), at)).await
+        })
+    };
     let mut sections =
-        candidates(backend, &ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD);
+        candidates(backend, &ledger, &selection, places, index).map_ok(read).try_buffered(READ_AHEAD).boxed();
     let mut unreadable = None;
-    while let Some((at, section)) = sections.try_next().await? {
-        let own = section.entries.iter().position(|entry| entry.id == id).map(|entry| entry as u64);
-        let Some(entry) = own.or(at.entry_of_stand_in(id)) else {
-            if section.is_stand_in() && selection.allows(&at, &section) {
-                unreadable = Some(section.entries[0].raw.clone());
+    while let Some((finding, at)) = sections.try_next().await? {
+        match finding {
+            Finding::Nothing => {}
+            Finding::Unreadable(cause) => unreadable = Some(cause),
+            Finding::Alert(entry, alert) => {
+                let mut triage = Reader::new(backend, ledger.snapshot())?;
+                let touches = triage.touches_unless_lost(at.place).await?;
+                let history = touches.as_ref().map(|it| it.history(entry)).unwrap_or_default();
+                if let Some(alert) =
+                    selection.among(&at, [(entry, *alert)].into_iter(), touches.as_ref()).pop()
+                {
+                    return Ok(Some(ListedAlert { history, ..alert }));
+                }
             }
-            continue;
-        };
-        let cursor = format!("{}.{entry}", at.place);
-        let touches = Reader::new(backend, ledger.snapshot())?.touches_unless_lost(at.place).await?;
-        let history = touches.as_ref().map(|it| it.history(entry as usize)).unwrap_or_default();
-        let alerts = selection.alerts(at, section, touches.as_ref());
-        if let Some(alert) = alerts.into_iter().find(|alert| alert.cursor == cursor) {
-            return Ok(Some(ListedAlert { history, ..alert }));
         }
     }
     match unreadable {
@@ -67,6 +75,28 @@ pub(crate) async fn find(
             Err(AlertsError::Unavailable(format!("it may be among alerts that cannot be read: {cause}")))
         }
         None => Ok(None),
+    }
+}
+
+/// What a lookup keeps of a section.
+enum Finding {
+    Nothing,
+    Unreadable(String),
+    Alert(usize, Box<ListedAlert>),
+}
+
+fn search(at: &SectionRef, section: Section, id: AlertId, selection: &Selection) -> Finding {
+    if !selection.allows(at, &section) {
+        return Finding::Nothing;
+    }
+    let own = section.entries.iter().position(|entry| entry.id == id);
+    match own.or(at.entry_of_stand_in(id).map(|entry| entry as usize)) {
+        Some(entry) => {
+            let alert = section.into_alerts(at.clone()).nth(entry);
+            alert.map_or(Finding::Nothing, |alert| Finding::Alert(entry, alert.into()))
+        }
+        None if section.is_stand_in() => Finding::Unreadable(section.entries[0].raw.clone()),
+        None => Finding::Nothing,
     }
 }
 
