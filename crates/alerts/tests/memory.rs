@@ -5,12 +5,17 @@
 mod fixture;
 
 use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use fixture::{Cluster, seconds};
 use futures::future::join_all;
 use spoor_alerts::DestinationKind::{Slack, Webhook};
+
+thread_local! {
+    static ALLOCATED_HERE: Cell<usize> = const { Cell::new(0) };
+}
 
 struct Peak {
     now: AtomicUsize,
@@ -20,6 +25,7 @@ struct Peak {
 // SAFETY: every call is passed to the system allocator unchanged.
 unsafe impl GlobalAlloc for Peak {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATED_HERE.set(ALLOCATED_HERE.get() + layout.size());
         self.most.fetch_max(self.now.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
         // SAFETY: the caller's promises are those that `System` needs.
         unsafe { System.alloc(layout) }
@@ -115,4 +121,26 @@ async fn a_storm_of_long_lines_reaches_many_destinations_in_little_memory() {
     assert_eq!(BTreeSet::from_iter(cluster.receiver.ids("d0")), node.all_ids().await);
     // The lines of one rule take 20 MB, and 36 turns may be under way.
     assert!(grown < 100 << 20, "{} MiB", grown >> 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lookups_and_listings_unpack_off_the_serving_thread_and_a_few_at_a_time() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.add_rules([fixture::word_rule("evil")]).await;
+    let line = |n| format!("evil {n} {}\n", "a b ".repeat(5_000));
+    node.land("storm.log", &String::from_iter((0..400).map(line))).await;
+    seconds(30.0).await;
+
+    let (before, here) = (PEAK.now.load(Relaxed), ALLOCATED_HERE.get());
+    PEAK.most.store(before, Relaxed);
+    let ids = node.all_ids().await;
+    let listed_here = ALLOCATED_HERE.get() - here;
+    let find = async |id: &String| {
+        assert_eq!(node.alerts.find(id, Default::default()).await.unwrap().unwrap().id, *id);
+    };
+    join_all(ids.iter().take(50).map(find)).await;
+    let (grown, here) = (PEAK.most.load(Relaxed) - before, ALLOCATED_HERE.get() - here);
+    // The section takes 8 MB.
+    assert!(listed_here < 8 << 20 && here < 50 << 20 && grown < 120 << 20, "{listed_here} {here} {grown}");
 }

@@ -36,6 +36,9 @@ use crate::{Config, api, job_runner};
 
 /// An eighth of the memory that a node is advised to have.
 const COUNTING_BYTES_PER_CORE: usize = 256 << 20;
+/// Of alerts by their IDs. One caller may wait for all those of a webhook's message.
+const LOOKUPS: spoor_search::QueueLimits =
+    spoor_search::QueueLimits { slots: 64, slots_per_principal: 16, waiting_per_principal: 400 };
 /// How long searches under way may take to finish once the node is told to stop.
 const DRAIN_MAX: Duration = Duration::from_secs(20);
 const MERGE_NICENESS: i32 = 10;
@@ -234,6 +237,7 @@ impl RunningNode {
             backups: Arc::default(),
             draining,
             feeds: Arc::new(Semaphore::new(descriptors() / 4)),
+            lookups: spoor_search::FairQueue::new(LOOKUPS),
         });
         started_node.get_or_init(|| Arc::downgrade(&node));
         job_runner::start(node.clone(), catalog.clone());

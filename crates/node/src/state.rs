@@ -36,4 +36,6 @@ pub(crate) struct Node {
     pub draining: CancellationToken,
     /// For clients that follow the alerts. Each holds a descriptor, and is never idle.
     pub feeds: Arc<Semaphore>,
+    /// Turns to find an alert by its ID.
+    pub lookups: spoor_search::FairQueue,
 }

@@ -48,6 +48,7 @@ pub use metrics::{FilterTotals, Metrics, QueryTotals};
 pub use protocol::Lane;
 pub use reading::Turn;
 pub use running::Queries;
+pub use schedule::fair::{FairQueue, Limits as QueueLimits};
 pub use searcher::{Reservation, Searcher};
 pub use worker::{
     Duplex, Launched, Launcher, Opener, Process, WorkerCommand, real_stores, serve_worker, with_backup,

@@ -37,7 +37,11 @@ pub enum Outcome {
     Gone {
         reason: String,
     },
-    /// It failed or fell silent over the message, whose fault that may be or not.
+    /// It gave no answer in time, and may still be working on the message.
+    Unanswered {
+        reason: String,
+    },
+    /// It failed over the message, whose fault that may be or not.
     Broken {
         reason: String,
     },
@@ -94,7 +98,7 @@ impl HttpSender {
                 return Err(describe(error));
             }
             // Some firewalls go silent, or cut the connection, at what they dislike.
-            Err(error) if error.is_timeout() => return Ok(Outcome::Broken { reason: describe(error) }),
+            Err(error) if error.is_timeout() => return Ok(Outcome::Unanswered { reason: describe(error) }),
             Err(error) => return Ok(Outcome::Rejected { reason: describe(error) }),
         };
         // A connection is reused only once its body has been read, but only a refusal's is worth waiting for.
@@ -204,7 +208,7 @@ fn a_receiver_that_is_overloaded_is_left_alone() {
                 retry_after.map(|wait| wait.as_secs())
             }
             Outcome::Gone { .. } | Outcome::Broken { .. } | Outcome::Rejected { .. } => None,
-            Outcome::Accepted => panic!(),
+            Outcome::Accepted | Outcome::Unanswered { .. } => panic!(),
         }
     };
     assert_eq!([429, 502, 400, 500].map(|status| wait(status, &[])), [Some(0), Some(1), None, None]);

@@ -13,7 +13,7 @@ use super::digest::{Digest, SAMPLES};
 use super::excerpt::{Excerpt, without_log_text};
 use super::news::News;
 use super::reading::TurnReader;
-use super::schedule::{Allowance, Fault, Form, Queue};
+use super::schedule::{Allowance, Fault, Form, LastRequest, Queue};
 use super::turn::{ALERTS_PER_TURN, Turn};
 use super::{Outcome, Request, Sender, webhook};
 use crate::budget::Room;
@@ -63,6 +63,7 @@ pub(super) enum Report {
 pub(super) struct Failed {
     pub reason: String,
     pub fault: Fault,
+    pub request: LastRequest,
     pub attempt: Option<Attempt>,
     /// None if the receiver saw nothing of it.
     pub turn: Option<Turn>,
@@ -96,7 +97,8 @@ impl Job {
     }
 
     fn unsent(&self, fault: Fault, reason: String) -> Report {
-        Report::Failed(Failed { reason, fault, attempt: self.attempt, turn: None, accepted: None })
+        let request = LastRequest::default();
+        Report::Failed(Failed { reason, fault, request, attempt: self.attempt, turn: None, accepted: None })
     }
 
     fn duty(&self) -> String {
@@ -178,13 +180,17 @@ impl Job {
         // Those after a failed one are sent again, so a receiver that has failed gets one at a time.
         let is_wary = self.attempt.is_some() || self.queue.is_aside;
         let at_once = if is_wary { 1 } else { self.allowance.messages_at_once };
-        let sends = Vec::from_iter((already_sent..messages).map(|message| self.send(message, &envelope)));
+        let send = |message| {
+            self.send(message, self.allowance.starts_without_text && message == already_sent, &envelope)
+        };
+        let sends = Vec::from_iter((already_sent..messages).map(send));
         let mut outcomes = stream::iter(already_sent..).zip(stream::iter(sends).buffered(at_once).boxed());
         let mut form = if stands_in { Form::StandIns } else { Form::Whole };
         while let Some((messages_sent, (outcome, lacks_text))) = outcomes.next().await {
             if lacks_text && !stands_in {
                 form = Form::WithoutText;
             }
+            let went_unanswered = matches!(outcome, Outcome::Unanswered { .. });
             let Some((fault, reason)) = fault_of(outcome, self.destination.kind) else {
                 let attempt = Attempt { alerts: turn.stretch.alerts, messages_sent: messages_sent + 1 };
                 if let Some(accepted) = first_messages(attempt.messages_sent) {
@@ -195,7 +201,9 @@ impl Job {
             };
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
             let accepted = first_messages(messages_sent).filter(|_| messages_sent > already_sent);
-            return Report::Failed(Failed { reason, fault, attempt, turn: Some(turn), accepted });
+            let owes_bare_message = lacks_text && matches!(fault, Fault::Throttled(_));
+            let request = LastRequest { went_unanswered, owes_bare_message };
+            return Report::Failed(Failed { reason, fault, request, attempt, turn: Some(turn), accepted });
         }
         drop(outcomes);
         let groups = match envelope.excerpt {
@@ -207,12 +215,14 @@ impl Job {
 
     /// Also says whether the logs' text was left out. That follows a rejection of the whole message at once, and
     /// the whole is offered once more if it succeeds, so a receiver that was only down for a while gets the text.
-    async fn send(&self, message: usize, envelope: &Envelope<'_>) -> (Outcome, bool) {
-        let outcome = self.sender.send(self.request(message, true, envelope)).await;
-        let is_rejected =
-            matches!(fault_of(outcome.clone(), self.destination.kind), Some((Fault::Rejected, _)));
-        if !is_rejected || !self.allowance.may_leave_out_text {
-            return (outcome, false);
+    async fn send(&self, message: usize, was_rejected: bool, envelope: &Envelope<'_>) -> (Outcome, bool) {
+        if !was_rejected {
+            let outcome = self.sender.send(self.request(message, true, envelope)).await;
+            let is_rejected =
+                matches!(fault_of(outcome.clone(), self.destination.kind), Some((Fault::Rejected, _)));
+            if !is_rejected || !self.allowance.may_leave_out_text {
+                return (outcome, false);
+            }
         }
         let outcome = self.sender.send(self.request(message, false, envelope)).await;
         let is_accepted = |outcome: &Outcome| matches!(outcome, Outcome::Accepted);
@@ -255,7 +265,11 @@ fn fault_of(outcome: Outcome, kind: DestinationKind) -> Option<(Fault, String)> 
         Outcome::Doubtful { reason, .. } => (Fault::Outage, reason),
         Outcome::Gone { reason } => (Fault::Gone, reason),
         // Slack and PagerDuty refuse content with a 4xx. Someone's own program may choke on it.
-        Outcome::Broken { reason } if kind != DestinationKind::Webhook => (Fault::Outage, reason),
-        Outcome::Broken { reason } | Outcome::Rejected { reason } => (Fault::Rejected, reason),
+        Outcome::Broken { reason } | Outcome::Unanswered { reason } if kind != DestinationKind::Webhook => {
+            (Fault::Outage, reason)
+        }
+        Outcome::Broken { reason } | Outcome::Unanswered { reason } | Outcome::Rejected { reason } => {
+            (Fault::Rejected, reason)
+        }
     })
 }

@@ -15,6 +15,7 @@ mod recheck;
 mod refusal;
 mod request;
 mod schedule;
+mod silence;
 mod throttle;
 mod turn;
 mod webhook;
@@ -326,7 +327,8 @@ impl<'a> Deliverer<'a> {
         cursor.last_error.take_if(|_| !self.schedule.is_failing() && cursor.aside.0.is_empty());
     }
 
-    fn record_failure(&mut self, queue: Queue, Failed { reason, fault, attempt, turn, accepted }: Failed) {
+    fn record_failure(&mut self, queue: Queue, failed: Failed) {
+        let Failed { reason, fault, request, attempt, turn, accepted } = failed;
         tracing::warn!(
             destination = self.destination.name,
             reason,
@@ -337,7 +339,7 @@ impl<'a> Deliverer<'a> {
         if accepted.is_some() {
             self.schedule.accepted(queue, Instant::now());
         }
-        let remedy = self.schedule.failed(queue, fault, Instant::now());
+        let remedy = self.schedule.failed(queue, fault, request, Instant::now());
         if queue.is_aside {
             // A lane notes how far it came in its attempt. What is set aside has none, and shrinks instead.
             if let Some(start) = accepted {

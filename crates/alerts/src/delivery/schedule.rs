@@ -10,6 +10,7 @@ use std::time::Duration;
 use spoor_model::Level;
 use tokio::time::Instant;
 
+use super::silence::Silence;
 use super::throttle::{Throttle, pause_when_gone};
 use crate::destination::aside::Cut;
 use crate::destination::cursor::Cursor;
@@ -55,6 +56,14 @@ pub(super) enum Fault {
     Gone,
 }
 
+/// What else is known of the request with which a turn failed.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LastRequest {
+    pub went_unanswered: bool,
+    /// It was the message without the logs' text, and was told to wait.
+    pub owes_bare_message: bool,
+}
+
 /// What to do with the alerts of a turn that failed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Remedy {
@@ -77,6 +86,8 @@ pub(super) struct Allowance {
     pub messages_at_once: usize,
     /// A message that is rejected is at once sent again without the logs' text.
     pub may_leave_out_text: bool,
+    /// The first message was rejected whole, and a rate limit came between that and the one without text.
+    pub starts_without_text: bool,
     /// Stand-ins go in place of alerts that cannot be read.
     pub may_stand_in: bool,
     /// Of what was set aside.
@@ -152,6 +163,7 @@ struct QueueState {
     cooldown: Duration,
     trouble: Option<Trouble>,
     rejections: u32,
+    last_request: LastRequest,
     suspicion: Suspicion,
     unreadable_since: Option<Instant>,
 }
@@ -165,6 +177,7 @@ impl QueueState {
             cooldown: Duration::ZERO,
             trouble: None,
             rejections: 0,
+            last_request: LastRequest::default(),
             suspicion: Suspicion::None,
             unreadable_since: None,
         }
@@ -181,6 +194,7 @@ pub(super) struct Schedule {
     first_retry: Duration,
     longest_retry: Duration,
     throttle: Throttle,
+    silence: Silence,
     queues: BTreeMap<Queue, QueueState>,
     in_flight: usize,
     order: Order,
@@ -202,6 +216,7 @@ impl Schedule {
             first_retry: config.first_retry,
             longest_retry: config.longest_retry,
             throttle: Throttle::new(config.longest_retry, now),
+            silence: Silence::new(),
             queues: BTreeMap::new(),
             in_flight: 0,
             order: Order::LongestWaiting,
@@ -221,8 +236,16 @@ impl Schedule {
         let lanes = cursor.lanes.iter().filter(|(_, lane)| lane.pending > 0);
         let lanes = lanes.map(|(&key, lane)| (Queue { key, is_aside: false }, lane.level));
         let aside = cursor.aside.lanes().map(|(key, level)| (Queue { key, is_aside: true }, level));
-        let idle =
-            lanes.chain(aside).filter(|(queue, _)| !self.queues.get(queue).is_some_and(|it| it.is_sending));
+        let unanswered =
+            self.queues.values().filter(|it| it.is_sending && it.last_request.went_unanswered).count();
+        let may_start = |queue: &Queue| match self.queues.get(queue) {
+            Some(state) if state.is_sending => false,
+            Some(state) if state.last_request.went_unanswered => {
+                unanswered < self.silence.requests_at_once(true)
+            }
+            _ => self.in_flight - unanswered < self.silence.requests_at_once(false),
+        };
+        let idle = lanes.chain(aside).filter(|(queue, _)| may_start(queue));
         let first =
             idle.map(|(queue, level)| (self.ready_at(queue, now), self.rank(queue, level), queue)).min();
         match first {
@@ -239,6 +262,11 @@ impl Schedule {
         let open_at = self.throttle.open_at().max(now);
         match self.queues.get(&queue) {
             Some(state) if state.has_met_an_outage() => open_at.max(state.ready_at).max(self.outage_retry_at),
+            // They share a pause, in which the receiver can work off what has timed out.
+            Some(state) if state.last_request.went_unanswered => {
+                let pause_ends = self.silence.timeouts().map_or(now, |(count, at)| at + self.backoff(count));
+                open_at.max(state.ready_at).max(pause_ends)
+            }
             Some(state) => open_at.max(state.ready_at),
             None => open_at,
         }
@@ -277,10 +305,13 @@ impl Schedule {
 
     pub fn allowance(&self, queue: Queue, now: Instant) -> Allowance {
         let state = &self.queues[&queue];
+        let LastRequest { went_unanswered, owes_bare_message } = state.last_request;
+        let requests = self.throttle.requests_at_once().min(self.silence.requests_at_once(went_unanswered));
+        let may_leave_out_text = state.rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT;
         Allowance {
-            messages_at_once: (MESSAGES_AT_ONCE.min(self.throttle.requests_at_once()) / self.in_flight)
-                .max(1),
-            may_leave_out_text: state.rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT,
+            messages_at_once: (MESSAGES_AT_ONCE.min(requests) / self.in_flight).max(1),
+            may_leave_out_text,
+            starts_without_text: may_leave_out_text && owes_bare_message,
             may_stand_in: state.unreadable_since.is_some_and(|since| now - since >= LONGEST_WAIT),
             cut: match state.suspicion {
                 Suspicion::Blamed if state.trouble.is_some_and(|it| it.last == Fault::Rejected) => {
@@ -295,12 +326,13 @@ impl Schedule {
     /// A message was accepted, so whatever fails next in this turn is another.
     pub fn accepted(&mut self, queue: Queue, now: Instant) {
         self.accepted_messages += 1;
+        self.silence.accepted();
         self.continues_outage = false;
         (self.outage_failures, self.outage_retry_at) = (0, now);
         self.first_in_line.take_if(|first| *first == queue);
         let state = self.state(queue);
         let throttled = state.trouble.take().filter(|it| matches!(it.last, Fault::Throttled(_)));
-        state.rejections = 0;
+        (state.rejections, state.last_request) = (0, LastRequest::default());
         // The culprit may still be among the rest of what was set aside.
         if !queue.is_aside || state.suspicion != Suspicion::Blamed {
             state.suspicion = Suspicion::None;
@@ -338,8 +370,12 @@ impl Schedule {
         (state.is_sending, state.trouble, state.unreadable_since) = (false, None, None);
     }
 
-    pub fn failed(&mut self, queue: Queue, fault: Fault, now: Instant) -> Remedy {
+    pub fn failed(&mut self, queue: Queue, fault: Fault, request: LastRequest, now: Instant) -> Remedy {
         self.end(queue, now);
+        let before = std::mem::replace(&mut self.state(queue).last_request, request);
+        if request.went_unanswered {
+            self.silence.timed_out(before.went_unanswered, now);
+        }
         let was_first_in_line = self.first_in_line.take_if(|first| *first == queue).is_some();
         let state = self.state(queue);
         let (since, failures) = state.trouble.map_or((state.last_started, 0), |it| (it.since, it.failures));
@@ -434,7 +470,9 @@ impl Schedule {
         let lane = self.state(Queue { key, is_aside: false });
         let failed = *lane;
         (lane.trouble, lane.suspicion, lane.ready_at) = (None, Suspicion::None, now + FIRST_COOLDOWN);
+        lane.last_request.owes_bare_message = false;
         let aside = self.queues.entry(Queue { key, is_aside: true }).or_insert(QueueState::new(now));
+        aside.last_request.went_unanswered |= failed.last_request.went_unanswered;
         if aside.suspicion != Suspicion::Blamed {
             aside.suspicion = failed.suspicion;
         }
@@ -452,6 +490,7 @@ impl Schedule {
         (self.retry_after_scope, self.outage_failures, self.outage_retry_at) = (scope, 0, now);
         self.continues_outage = false;
         self.throttle = Throttle::new(self.longest_retry, now + self.pace.gap);
+        self.silence = Silence::new();
         let failing =
             self.queues.iter_mut().filter(|(queue, state)| queue.is_aside || state.trouble.is_some());
         failing.for_each(|(_, state)| state.ready_at = now);

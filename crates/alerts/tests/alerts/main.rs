@@ -13,6 +13,7 @@ mod http;
 mod lies;
 mod listing;
 mod lookup;
+mod overload;
 mod rate_limits;
 mod rejections;
 mod replay;

@@ -198,13 +198,19 @@ pub(super) async fn show(
 
 /// One that the caller may not see is answered as one that does not exist.
 pub(super) async fn with_id(node: &Node, caller: &Caller, id: &str) -> Reply<ListedAlert> {
-    let found = node.alerts.find(id, rights_of(caller)).await?;
-    found.filter(|alert| may_see(caller, alert)).ok_or_else(|| ApiError::no_such("alert", id))
+    find(node, caller, id).await?.ok_or_else(|| ApiError::no_such("alert", id))
+}
+
+async fn find(node: &Node, caller: &Caller, id: &str) -> Reply<Option<ListedAlert>> {
+    let too_many =
+        |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "you are fetching too many alerts at once");
+    let _turn = node.lookups.enter(&caller.name).await.map_err(too_many)?;
+    Ok(node.alerts.find(id, rights_of(caller)).await?.filter(|alert| may_see(caller, alert)))
 }
 
 /// None if the alert has expired, or is not the caller's to see.
 pub(super) async fn batch_of(node: &Node, caller: &Caller, id: &str) -> Reply<Option<spoor_model::ObjectId>> {
-    match node.alerts.find(id, rights_of(caller)).await?.filter(|alert| may_see(caller, alert)) {
+    match find(node, caller, id).await? {
         Some(alert) => Ok(node.alerts.batch_of(&alert).await?),
         None => Ok(None),
     }
