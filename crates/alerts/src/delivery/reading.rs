@@ -37,6 +37,10 @@ impl TurnReader {
     /// A turn has one claim at a time in each of the budget's queues, so a storm waits as often as any other rule.
     pub async fn read(&self, turn: Turn, mut excerpt: Excerpt) -> Result<(Turn, Excerpt)> {
         let largest = turn.pieces.iter().map(|piece| piece.section.stored_bytes()).fold(1, usize::max);
+        #[expect(
+            clippy::async_yields_async,
+            reason = "room is taken in order, and the fetches then run side by side"
+        )]
         let start = |piece: Piece| async move {
             let room = self.backend.rooms.delivery.for_frames([&piece.section]).await;
             let this = self.clone();
