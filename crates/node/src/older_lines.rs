@@ -41,7 +41,7 @@ async fn start(
         principal: PRINCIPAL.to_owned(),
         ..SearchRequest::default()
     };
-    let events = match node.searcher.search(request).await {
+    let events = match node.searcher.search_for_a_duty(request).await {
         Err(error @ SearchError::OverLimit(_)) => {
             return Ok(stream::iter([Searched::LastingGap(time, error.to_string())]).boxed());
         }

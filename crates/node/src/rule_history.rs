@@ -61,7 +61,7 @@ impl HistorySearcher for HistorySearches {
         let searcher = self.searcher.clone();
         let start = async move {
             let cut_short = stream::iter([Event::Error { error: "the search was cut short".to_owned() }]);
-            let refusal = match searcher.search(request).await {
+            let refusal = match searcher.search_for_a_duty(request).await {
                 Ok(events) => return events.chain(cut_short).map(convert).flat_map(stream::iter).boxed(),
                 Err(SearchError::OverLimit(_)) => Found::OverLimit(whole(
                     GapKind::Lasting,

@@ -1,5 +1,6 @@
 //! A node's entry to search.
 
+mod for_duties;
 mod lists;
 mod subsearches;
 

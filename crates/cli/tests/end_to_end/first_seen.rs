@@ -120,3 +120,32 @@ async fn an_erased_line_takes_its_values_out_of_the_alert() {
     let is_erased = async || values(&user.alerts("new-country", 2).await) == ["(erased) (erased)", "ann de"];
     eventually("the erasure", is_erased).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn files_that_are_gone_for_good_delay_no_first_sighting() {
+    let login = |user: &str, country: &str, second: usize| {
+        format!("{{\"time\":{},\"user\":\"{user}\",\"country\":\"{country}\"}}\n", 1_772_359_200 + second)
+    };
+    let gzip = |text: String| {
+        let mut file = flate2::write::GzEncoder::new(Vec::new(), Default::default());
+        std::io::Write::write_all(&mut file, text.as_bytes()).unwrap();
+        file.finish().unwrap()
+    };
+    for files in [1, 210] {
+        let user = User::new().await;
+        let keys = Vec::from_iter((0..files).map(|it| format!("logs/{it}.json.gz")));
+        for (second, key) in keys.iter().enumerate() {
+            user.write(key, gzip(login("ann", "de", second) + &login("bob", "fr", second)));
+        }
+        user.cluster.wait_until_indexed().await.unwrap();
+        match files {
+            1 => drop(user.write(&keys[0], gzip(login("cy", "it", 500)))),
+            _ => keys.iter().for_each(|key| std::fs::remove_file(user.path(key)).unwrap()),
+        }
+        user.cluster.wait_until_indexed().await.unwrap();
+        user.add_rules("id: r\nfirst_seen: [user, country]\nquery: user=*").await;
+        user.land("new.json", login("ann", "fr", 1_000)).await;
+        // A gap that may pass is waited for longer than this waits.
+        assert!(user.alerts("r", 1).await[0]["unconfirmed"].is_string(), "{files}");
+    }
+}

@@ -37,7 +37,7 @@ pub enum GapCode {
     Crashed,
     /// It was a gap when the first page was read.
     FirstPage,
-    /// Gaps that were too many to list.
+    /// Lasting gaps that were too many to list. Others keep their code.
     TooMany,
     /// Old files of the source are still unread.
     Backfill,
@@ -52,11 +52,10 @@ impl GapCode {
         use GapCode::*;
         Some(match self {
             Limit | Expired => return None,
-            Skipped | ScanLimit | FilesFailed | FileDeleted | FileUnreadable | Undecoded | OlderReading => {
-                GapKind::Lasting
-            }
+            Skipped | ScanLimit | FilesFailed | FileDeleted | FileUnreadable | Undecoded | OlderReading
+            | TooMany => GapKind::Lasting,
             FileChanged | IndexMissing | IndexDamaged | Unavailable | Stalled | Crashed | FirstPage
-            | TooMany | Other => GapKind::Passing,
+            | Other => GapKind::Passing,
             Backfill | Restoring | IndexLost => GapKind::Filling,
             Splitting => GapKind::Moving,
         })
@@ -81,6 +80,12 @@ impl GapReason {
 
     pub fn new(code: GapCode, text: String) -> Self {
         Self { text: text.into(), code, file: None }
+    }
+
+    /// What stands for it in an answer that has too many reasons to list.
+    pub fn in_brief(&self) -> Self {
+        let code = if self.code.kind() == Some(GapKind::Lasting) { GapCode::TooMany } else { self.code };
+        Self::fixed(code, "more could not be read than can be listed")
     }
 
     pub fn in_file(self, key: &str) -> Self {

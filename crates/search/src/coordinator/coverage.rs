@@ -31,8 +31,6 @@ const SPLITTING: GapReason = GapReason::fixed(
 );
 const AT_FIRST_PAGE: GapReason =
     GapReason::fixed(GapCode::FirstPage, "this was a gap when the first page was read; run the search again");
-const FURTHER_REASONS: GapReason =
-    GapReason::fixed(GapCode::TooMany, "more could not be read than can be listed");
 const LOST: GapReason = GapReason::fixed(
     GapCode::IndexLost,
     "part of the index is gone, and has yet to be rebuilt from the log files",
@@ -227,7 +225,7 @@ impl Coverage {
         }
         let mut key = (source, reason);
         if self.gaps.len() >= MOST_REASONS && !self.gaps.contains_key(&key) {
-            key.1 = FURTHER_REASONS;
+            key.1 = key.1.in_brief();
         }
         let ranges = self.gaps.entry(key).or_default();
         ranges.push(time);
