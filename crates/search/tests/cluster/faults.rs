@@ -529,8 +529,8 @@ async fn a_log_whose_reads_hang_costs_only_its_own_lines() {
 async fn a_source_whose_store_is_down_is_given_up_alone() {
     for (seconds, limit) in [(0, None), (0, Some(100)), (3_600, None), (3_600, Some(100))] {
         let mut rig = Rig::with_own_reads(2).await;
-        let newer = (0..1500).map(|n| file(2 * n, 2, 1000..9000));
-        rig.publish(vec![newer.collect(), (0..10).map(|n| file(2 * n + 1, 2, 0..1000)).collect()]).await;
+        let newer = (0..3000).map(|n| file(2 * n, 2, 1000 + n as i64..1001 + n as i64));
+        rig.publish(vec![newer.chain((0..60).map(|n| file(2 * n + 1, 2, 0..1000))).collect()]).await;
         sleep(Duration::from_secs(1)).await;
         let down = Broken { verb: Verb::Get, keys: "auth/", after: Duration::from_secs(seconds) };
         rig.faulty.set_faults(Faults { broken: Some(down), ..Faults::s3() });

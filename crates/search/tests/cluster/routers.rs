@@ -137,11 +137,12 @@ async fn a_sweep_past_a_damaged_object_counts_the_blocks_that_its_bound_cuts() {
         0 => format!("{}.{}.0.1", 1 + n * 83 % 200, n % 7),
         _ => format!("2001:db8:{n:x}::1"),
     };
-    let spread = |entry: Entry| Entry { address: address(entry.record), ..entry };
+    // With several lines in a segment, the index cannot tell how many are after the bound.
+    let spread = |entry: Entry| Entry { address: address(entry.record % 50), ..entry };
     let files = (0..20).map(|n| vec![file(n, 200, 0..100).into_iter().map(spread).collect()]);
     let metas = rig.publish(files.collect()).await;
-    let router = rig.route_in_parts(Some(2000), &metas).await;
-    let indicators = Vec::from_iter((1..=200).map(address));
+    let router = rig.route_in_parts(Some(1000), &metas).await;
+    let indicators = Vec::from_iter((0..50).map(address));
     let lines_of = |it: &String| scan(&rig.entries, |entry| entry.address == *it && entry.second >= 50).len();
     let expected = Vec::from_iter(indicators.iter().map(|it| lines_of(it) as u64));
     assert!(router.objects().len() > 16);
