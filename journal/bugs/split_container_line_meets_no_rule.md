@@ -6,7 +6,7 @@ Found by a tester (a model).
 
 **Cause.** Nothing read the runtime's mark.
 
-**Fix.** Framing joins the pieces of each stream. [The seventh edition](../seventh-edition.md#joining-pieces) says how.
+**Fix.** Framing joins the pieces of each stream. [The seventh edition](../seventh-edition.md#joining-pieces) says how. A rule that has alerted for a piece under 0.5.0 does not alert again for the whole line.
 
 **Test.** `crates/records/tests/reading/pieces.rs` mixes both streams at random, for both runtimes, at every size of block and every cut of a growing log.
 

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use spoor_catalog::FIFTH;
+use serde_json::json;
+use spoor_catalog::{FIFTH, SIXTH};
 use spoor_model::{CopyPolicy, LineEnd, ReadSettings, SourceSettings};
 
 use crate::cluster::{Cluster, LOGS};
@@ -65,4 +66,46 @@ async fn nor_does_one_whose_source_has_new_settings() {
         cluster.node().indexer.update_source("logs", copying(after)).await.unwrap();
         assert_slides(&cluster, unit, 1).await;
     }
+}
+
+fn batch(number: u64) -> String {
+    let record = |at: u64| {
+        let time = format!("{}000000000", 1_772_359_200 + 3 * number + at);
+        json!({ "timeUnixNano": time, "body": { "stringValue": format!("evil unit{number}") } })
+    };
+    format!(
+        "{}\n",
+        json!({ "resourceLogs": [{ "scopeLogs": [{ "logRecords": [record(0), record(1), record(2)] }] }] })
+    )
+}
+
+fn pieces(number: u64) -> String {
+    let time = format!("2026-03-01T10:00:0{number}Z");
+    format!("{time} stdout P evil unit{number}\n{time} stdout P  goes\n{time} stdout F  on {number}\n")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pieces_that_have_alerted_or_left_their_file_are_joined_with_no_second_alert() {
+    let mut cluster = in_format(SIXTH).await;
+    begin(&cluster, pieces, Default::default()).await;
+    cluster.put("export", String::from_iter((2..7).map(pieces))).await;
+    cluster.settle().await;
+    let before = cluster.alerts().await;
+    replace_node(&mut cluster).await;
+    cluster.settle().await;
+    let lines = shown(&cluster, Path::new("")).await.lines;
+    assert!(lines.len() == 7 && lines.iter().all(|it| it.1.contains(" goes on ")), "{lines:?}");
+    assert_eq!((before.len(), cluster.alerts().await), (7, before));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn batches_that_had_left_their_file_are_opened_too() {
+    let mut cluster = in_format(FIFTH).await;
+    begin(&cluster, batch, Default::default()).await;
+    cluster.put("export", String::from_iter((2..7).map(batch))).await;
+    cluster.settle().await;
+    replace_node(&mut cluster).await;
+    cluster.settle().await;
+    let lines = shown(&cluster, Path::new("")).await.lines;
+    assert!(lines.len() == 21 && lines.iter().all(|it| !it.1.contains("logRecords")), "{lines:?}");
 }

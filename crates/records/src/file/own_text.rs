@@ -3,8 +3,12 @@
 //! Records that share values get an envelope again, of the kind that they came in, or they would lose those fields.
 //! Rows get the directives that name their columns.
 
+use std::borrow::Cow;
+
 use crate::Block;
+use crate::edition::Change;
 use crate::formats::{BatchKind, Envelope, Layout, directives_of};
+use crate::framing::batch_around;
 
 /// Stands between the key and the value of each member that is written here. The file's own members are among its earlier
 /// asides already, as it spelt them, and this tells that these must not be added.
@@ -17,7 +21,13 @@ impl Block<'_> {
     /// One record, or one envelope, to a line.
     pub fn own_text(&self, line_end: u8) -> Vec<u8> {
         let envelope_of = |number: u64| self.context.envelopes.of((number - self.first_record) as usize);
-        let records = Vec::from_iter(self.records().map(|it| (envelope_of(it.number), it.bytes)));
+        let lacks_batches =
+            self.context.edition.lacks(Change::BatchesOfShippers) && self.context.layout.is_json();
+        let records = Vec::from_iter(self.records().map(|it| {
+            let envelope = envelope_of(it.number);
+            let batch = (lacks_batches && envelope.is_none()).then(|| batch_around(it.bytes)).flatten();
+            (envelope, batch.map_or(Cow::Borrowed(it.bytes), Cow::Owned))
+        }));
         let is_flows = matches!(self.context.layout, Layout::AzureFlows(_));
         let mut text = Vec::new();
         let directives = self.context.layout.header().map(directives_of).unwrap_or_default();
@@ -51,7 +61,7 @@ impl Block<'_> {
                 None => (Vec::new(), &[line_end], b""),
             };
             text.extend(start);
-            text.extend(Vec::from_iter(run.iter().map(|it| it.1)).join(between));
+            text.extend(Vec::from_iter(run.iter().map(|it| &*it.1)).join(between));
             text.extend(end.iter().chain(&[line_end]));
         }
         text

@@ -38,6 +38,19 @@ impl Block<'_> {
         spans.into_iter().filter_map(within).filter(|it| !it.bytes.is_empty()).collect()
     }
 
+    /// The lines of the file that were joined, sorted by the [offset](RawRecord::offset) of the record that each is now a piece of.
+    pub fn pieces(&self) -> Vec<(usize, &[u8])> {
+        let Some(written) = self.written else { return Vec::new() };
+        let mut framer = Resume::decode(self.resume).expect("the block was opened by it").head.framer;
+        let (_, runs) = framer.frame_block(written, usize::MAX, &mut Vec::new());
+        let records = runs.iter().flat_map(|run| run.origins.chunk_by(|a, b| a.0 == b.0));
+        let pieces = records
+            .filter(|it| it.len() > 1)
+            .flatten()
+            .map(|(record, place)| (*record, &written[place.clone()]));
+        pieces.map(|(record, line)| (record, line.strip_suffix(b"\n").unwrap_or(line))).collect()
+    }
+
     /// Turns a description of this block into that of a copy, and gives the copy's sidecar too.
     pub fn as_copy(&self, info: BlockInfo) -> (BlockInfo, Vec<u8>) {
         let mut resume = Resume::decode(&info.resume).expect("the block was opened by it");

@@ -188,6 +188,21 @@ pub(crate) fn may_be_batch(bytes: &[u8]) -> bool {
         && (matches!(kind_of(window, start), Ok(Some(_))) || OTLP_RECORDS.iter().any(has_key))
 }
 
+/// The batch around what an earlier edition took for a page's element, if that is a resource or a scope of OTLP, or a table of results.
+pub(crate) fn batch_around(element: &[u8]) -> Option<Vec<u8>> {
+    let is_batch = |text: &[u8]| matches!(kind_of(super::json::whole(text), 0), Ok(Some(_)));
+    let inside =
+        |text: Vec<u8>, level: &Level| [b"{\"", level.list[0].as_bytes(), b"\":[", &text, b"]}"].concat();
+    let members: serde_json::Map<_, _> =
+        serde_json::from_slice(element).ok().filter(|_| !is_batch(element))?;
+    let has_list =
+        |level: &Level| members.keys().any(|key| level.list.iter().any(|it| is_key(key.as_bytes(), it)));
+    [BatchKind::Otlp, BatchKind::Tables].into_iter().find_map(|kind| {
+        let above = &levels(kind)[..levels(kind).iter().position(has_list).filter(|&depth| depth > 0)?];
+        Some(above.iter().rev().fold(element.to_vec(), inside)).filter(|it| is_batch(it))
+    })
+}
+
 fn is_named(window: Window<'_>, member: &Member, names: &[&str]) -> bool {
     names.iter().any(|name| is_key(&window.bytes[member.key.start + 1..member.key.end - 1], name))
 }

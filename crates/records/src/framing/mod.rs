@@ -30,7 +30,7 @@ use crate::shape::LogFormat;
 use crate::text::Span;
 use crate::text::vector::each_sparse;
 
-pub(crate) use batch::may_be_batch;
+pub(crate) use batch::{batch_around, may_be_batch};
 pub(crate) use json::members;
 pub(crate) use oversized::Oversized;
 pub(crate) use pieces::{Run, joined};

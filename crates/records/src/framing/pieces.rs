@@ -27,6 +27,8 @@ pub(crate) struct Run {
     pub start: usize,
     /// A record to a line, and blank lines in place of what was left out.
     pub text: Vec<u8>,
+    /// For each of its lines as they are written, where its record starts.
+    pub origins: Vec<(usize, Range<usize>)>,
     /// One of its lines lacks its last piece.
     pub is_cut: bool,
     /// The bytes ended before that was certain.
@@ -173,7 +175,7 @@ fn run(window: Window<'_>, start: usize, reach: usize) -> Result<Option<Run>, Ne
         return Ok(None);
     };
     let lines = Lines { window, limit: start + limits::RECORD_BYTES };
-    let mut run = Run { start, text: Vec::new(), is_cut: false, may_go_on: false };
+    let mut run = Run { start, text: Vec::new(), origins: Vec::new(), is_cut: false, may_go_on: false };
     // For each stream, where the pieces end that have been joined already.
     let (mut position, mut joined_to) = (start, [start; 2]);
     while position < end
@@ -181,7 +183,7 @@ fn run(window: Window<'_>, start: usize, reach: usize) -> Result<Option<Run>, Ne
     {
         let stream = usize::from(first.is_stderr);
         if position >= joined_to[stream] {
-            joined_to[stream] = join(lines, first, next, &mut run)?;
+            joined_to[stream] = join(lines, first, position..next, &mut run)?;
             end = end.max(joined_to[stream]);
         }
         position = next;
@@ -192,7 +194,9 @@ fn run(window: Window<'_>, start: usize, reach: usize) -> Result<Option<Run>, Ne
 }
 
 /// Adds the line that starts with this entry to the run's text, and gives where its last piece ends.
-fn join(lines: Lines<'_>, first: Entry<'_>, mut end: usize, run: &mut Run) -> Result<usize, NeedMore> {
+fn join(lines: Lines<'_>, first: Entry<'_>, place: Range<usize>, run: &mut Run) -> Result<usize, NeedMore> {
+    let (record, mut end) = (run.start + run.text.len(), place.end);
+    run.origins.push((record, place));
     let (line, text_end) = (first.line, first.text.end);
     let mark = first.mark.map(|mark| run.text.len() + mark);
     run.text.extend_from_slice(&line[..text_end]);
@@ -204,6 +208,7 @@ fn join(lines: Lines<'_>, first: Entry<'_>, mut end: usize, run: &mut Run) -> Re
             Some((piece, next)) if piece.is_stderr == last.is_stderr => {
                 run.text.extend(std::mem::take(&mut lacks_space).then_some(b' '));
                 run.text.extend_from_slice(&piece.line[piece.text.clone()]);
+                run.origins.push((record, position..next));
                 (last, position, end) = (piece, next, next);
             }
             Some((other, next)) if !other.is_long_after(&last) => position = next,

@@ -259,7 +259,10 @@ impl Crew {
             blocks_hash = xxh3_64_with_seed(shape.map(usize::to_le_bytes).as_flattened(), blocks_hash);
             is_in_preamble.set(false);
             blocks += 1;
-            records += block.record_count() as u64;
+            // An earlier release counted each piece.
+            let pieces = if item.fewest_records.is_some() { block.pieces() } else { Vec::new() };
+            let joined = pieces.chunk_by(|a, b| a.0 == b.0).map(|it| it.len() - 1).sum::<usize>();
+            records += (block.record_count() + joined) as u64;
             in_place |= !block.is_copied();
             if blocks == 1 {
                 let (opening, first) = (Opening::of(block), Sample::of_first(block));

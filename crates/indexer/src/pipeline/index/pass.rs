@@ -68,6 +68,7 @@ impl Pass {
         added.clear();
         builder.start_block(block);
         let as_before = past.older_reading.map(|version| block.as_read_by(version));
+        let pieces = if past.recorded.is_empty() { Vec::new() } else { block.pieces() };
         for raw in block.records() {
             // Slow rules can take minutes over a block, which is no hang.
             is_alive();
@@ -150,6 +151,13 @@ impl Pass {
                 findings.matched.insert(rule_hash(rule));
                 let note = |claim| findings.claim(claim, raw, &record);
                 let Some(mut matched) = past.sift(matched, &line, note) else { return };
+                // An earlier release took each piece for a record.
+                let own = pieces[pieces.partition_point(|it| it.0 < raw.offset)..].iter();
+                let mut own = own.take_while(|it| is_old && it.0 == raw.offset);
+                if own.any(|(_, it)| past.recorded.as_recorded(rule, &String::from_utf8_lossy(it)).is_some())
+                {
+                    matched = Match { alerts: false, tallies: Vec::new(), combination: None, ..matched };
+                }
                 for (_, counted, sighted) in earlier.iter().filter(|(earlier, ..)| earlier == rule) {
                     matched.alerts = false;
                     // The writer may have paused inside the value that the line is counted under.
