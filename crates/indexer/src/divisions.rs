@@ -1,7 +1,7 @@
 //! Nested sources that divide their files between them.
 
 use spoor_catalog::{Overlap, Snapshot};
-use spoor_model::{Source, SourceId};
+use spoor_model::{Seq, Source, SourceId};
 
 use crate::exclusions::{Exclusions, divisions};
 use crate::node::Node;
@@ -42,4 +42,15 @@ impl<'a> Takers<'a> {
         let taker = self.find(key).and_then(|(taker, _)| self.snapshot.source(taker));
         taker.is_some_and(|taker| self.snapshot.handing_over_to(taker).is_some())
     }
+}
+
+/// A source, and the commits that last changed its settings and moved its retention's bound back.
+pub(crate) type Revision = (SourceId, Seq, Seq);
+
+/// Of the source and of those that lie in or around it, which together decide what it must index. `None` if it has changed already.
+pub(crate) fn revisions(snapshot: &Snapshot, source: &Source) -> Option<Vec<Revision>> {
+    let own = snapshot.source(source.id).filter(|state| *state.source == *source)?;
+    let pairs = snapshot.nestings().into_iter().map(|pair| [pair.outer, pair.inner]);
+    let neighbours = pairs.filter(|pair| pair.iter().any(|it| it.source.id == source.id)).flatten();
+    Some(neighbours.chain([own]).map(|it| (it.source.id, it.revised, it.bound_moved_back)).collect())
 }

@@ -16,11 +16,12 @@ use spoor_model::{FileId, FileRef, Seq, SourceId};
 use spoor_store::Abilities;
 use tokio::time::{Instant, sleep};
 
+use crate::Error;
 use crate::glimpse::{Glimpse, Shares};
 use crate::node::Node;
 use crate::pipeline::{Sought, is_read_as_version};
 use crate::task::{Reason, Task};
-use crate::{Error, superseded};
+use crate::versions::judged::was_read;
 
 const DUTY: &str = "moves";
 const SHORTEST_PAUSE: Duration = Duration::from_secs(2);
@@ -163,7 +164,7 @@ async fn search_whole_files(
     }
     let if_open = |entry: FileEntry| async move {
         let file = FileRef { key: entry.name().into(), ..entry.file.clone() };
-        match superseded::was_read(ledger, &file).await? {
+        match was_read(ledger, &file).await? {
             true => forget(node, &entry).await.map(|()| None),
             false => Ok(Some(file.id)),
         }

@@ -12,9 +12,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::discovery::Lister;
 use crate::node::Place;
-use crate::old_versions::{OldVersions, VersionState};
 use crate::pipeline::HeldBlocks;
 use crate::readable::can_be_read;
+use crate::versions::states::{OldVersions, VersionState};
 use crate::{Error, Indexer};
 
 const LISTING_PATIENCE: Duration = Duration::from_secs(5);

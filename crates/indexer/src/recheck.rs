@@ -1,6 +1,8 @@
 //! Looks again at the files that could not be read. An archive is restored, or access comes back, with no change
 //! that a listing would show.
 
+mod version_retry;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,12 +12,12 @@ use spoor_catalog::{Command, FileEntry};
 use spoor_model::{Source, SourceId, Tag, TimeRange};
 use tokio::time::{Instant, sleep};
 
+use self::version_retry::VersionRetry;
 use crate::Error;
 use crate::discovery::{Order, order};
 use crate::failure::was_unreadable;
 use crate::node::{Node, Place};
 use crate::readable::can_be_read;
-use crate::version_retry::VersionRetry;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const FILES_PER_STEP: usize = 1_000;

@@ -11,12 +11,12 @@ use crate::discovery::{
     Lister, backfill, baseline_register, history_end_register, inherit_baseline, note_baseline,
     overflow_registers, ranges_register, waiting_register, watermark_register,
 };
-use crate::kept_versions::owe_from;
 use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
-use crate::old_versions::OldVersions;
 use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings, sources_near};
+use crate::versions::kept::{owe_from, register_name as versioning_register};
+use crate::versions::states::OldVersions;
 use crate::{Error, Indexer, bequest, former_index};
 
 /// A source that has passed its checks, and is not added yet.
@@ -212,8 +212,14 @@ impl Indexer {
         };
         // Those that go by its name may be a new source's by now.
         let by_name = [baseline_register, OldLogs::register_name].map(|it| delete(&snapshot, it(name)));
-        let by_id = [waiting_register, watermark_register, ranges_register, history_end_register]
-            .map(|name| delete(&latest, name(source.id)));
+        let by_id = [
+            waiting_register,
+            watermark_register,
+            ranges_register,
+            history_end_register,
+            versioning_register,
+        ]
+        .map(|name| delete(&latest, name(source.id)));
         // It may have ended during the removal.
         let backfill =
             delete(&latest, Backfill::register_name(name)).filter(|_| latest.source_named(name).is_none());

@@ -51,6 +51,8 @@ pub struct Faults {
     pub misses_reads: bool,
     /// Reads of the keys that hold this text are denied.
     pub denied_keys: Option<&'static str>,
+    /// A denial spares requests for an object's size and date, as one by KMS does.
+    pub allows_heads: bool,
     /// Objects can be read, but listings are empty.
     pub lists_nothing: bool,
     /// Writes get a receipt, and none is applied.
@@ -256,8 +258,9 @@ impl ObjectStore for FaultyStore {
 
     async fn get_opts(&self, location: &Path, options: GetOptions) -> Result<GetResult> {
         self.gets.fetch_add(1, Relaxed);
-        let Faults { denies_reads, denied_keys, .. } = self.state.lock().0;
-        if denies_reads || denied_keys.is_some_and(|text| location.as_ref().contains(text)) {
+        let Faults { denies_reads, denied_keys, allows_heads, .. } = self.state.lock().0;
+        let is_denied = denies_reads || denied_keys.is_some_and(|text| location.as_ref().contains(text));
+        if is_denied && !(allows_heads && options.head) {
             return Err(Error::PermissionDenied { path: location.to_string(), source: "injected".into() });
         }
         if self.state.lock().0.misses_reads {

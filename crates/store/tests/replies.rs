@@ -567,3 +567,19 @@ fn threads_and_buckets_take_over_each_others_connections_but_none_that_has_close
         drop(server.join());
     }
 }
+
+#[tokio::test]
+async fn a_listing_of_versions_goes_on_past_an_empty_page() {
+    let empty = "<ListVersionsResult><NextKeyMarker>a</NextKeyMarker><IsTruncated>true</IsTruncated></ListVersionsResult>";
+    let filled = "<ListVersionsResult><Version><Key>b</Key><VersionId>1</VersionId><ETag>e</ETag><Size>1</Size>\
+        <LastModified>2026-03-01T10:00:00Z</LastModified></Version></ListVersionsResult>";
+    let (access, page) =
+        (Access::default(), move |is_next| (200, String::new(), if is_next { filled } else { empty }));
+    let cloud = cloud_at(&server(move |request| page(request.contains("key-marker=a"))).await);
+    let (histories, last) = cloud.key_histories(("bucket", &access), "", None).await.unwrap();
+    assert_eq!((histories["b"].newest_first.len(), last), (1, None));
+
+    let stuck = cloud_at(&server(move |_| page(false)).await);
+    let refusal = stuck.key_history(("bucket", &access), "b", |_| false).await.err();
+    assert_eq!(refusal.map(|it| it.kind), Some(RefusalKind::Passing));
+}

@@ -4,8 +4,8 @@
 //! them, and all others stay where they are. The indexer works out which are which, and the catalog checks the sums.
 
 use serde::{Deserialize, Serialize};
-use spoor_model::{FileId, ObjectId, SourceId, Tag, TimeRange};
-use xxhash_rust::xxh3::xxh3_64;
+use spoor_model::{FileId, FileVersion, ObjectId, SourceId, Tag, TimeRange};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// No file's name holds it, and it sorts an entry that was displaced right after its key's.
 pub(crate) const DISPLACED: char = '\0';
@@ -138,6 +138,16 @@ pub enum Guard {
 impl Clue {
     pub fn unguarded(hash: u64) -> Self {
         Self { hash, guard: Guard::None }
+    }
+
+    /// It says that these bytes have been read under this key. It is stored, so it must not change.
+    pub fn of_bytes(key: &str, version: &FileVersion) -> u64 {
+        xxh3_64_with_seed(key.as_bytes(), xxh3_64_with_seed(version.etag.text().as_bytes(), version.size))
+    }
+
+    /// Likewise, it says that this very upload has had its verdict. `None` if it has no ID.
+    pub fn of_upload(key: &str, version: &FileVersion) -> Option<u64> {
+        Some(xxh3_64_with_seed(version.id.as_ref()?.0.as_bytes(), Self::of_bytes(key, version)))
     }
 
     /// The hash of a local file's inode. `None` for an object.

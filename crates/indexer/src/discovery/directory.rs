@@ -51,6 +51,7 @@ pub(super) struct Walker {
 }
 
 const LARGE_FOLDERS_REMEMBERED: usize = 32;
+const WALKS_WHILE_FILES_MOVE: usize = 3;
 
 struct Walk<'a> {
     after: &'a str,
@@ -60,6 +61,8 @@ struct Walk<'a> {
     /// Device and inode of the folders above, to stop at a symbolic link that loops.
     ancestors: Vec<(u64, u64)>,
     page: Page,
+    /// A name went after its folder was read, so its file may have one that was not.
+    has_missed: bool,
 }
 
 impl Walker {
@@ -103,10 +106,20 @@ impl Walker {
         since: Instant,
         limit: usize,
     ) -> Result<Page, String> {
-        let mut walk = Walk { after, through, since, limit, ancestors: Vec::new(), page: Page::default() };
-        self.visit("", Timestamp::MIN, false, &mut walk)
-            .map_err(|error| format!("cannot list {}: {error}", self.root.display()))?;
-        Ok(walk.page)
+        let walk = || {
+            let (ancestors, page) = Default::default();
+            let mut walk = Walk { after, through, since, limit, ancestors, page, has_missed: false };
+            self.visit("", Timestamp::MIN, false, &mut walk)
+                .map_err(|error| format!("cannot list {}: {error}", self.root.display()))?;
+            Ok::<_, String>(walk)
+        };
+        let mut last = walk()?;
+        for _ in 1..WALKS_WHILE_FILES_MOVE {
+            if last.has_missed {
+                last = walk()?;
+            }
+        }
+        Ok(last.page)
     }
 
     /// The folders that a listing enters, as far as they can be found by the deadline.
@@ -190,7 +203,10 @@ impl Walker {
             match visited {
                 // Gone since its folder was read, or a link that leads nowhere.
                 Err(error)
-                    if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP)) => {}
+                    if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ENOTDIR | libc::ELOOP)) =>
+                {
+                    walk.has_missed |= !names.links.contains(name) && names.sorted.len() <= walk.limit
+                }
                 Err(error) if matches!(error.kind(), PermissionDenied | InvalidFilename) => {
                     walk.push(ListedFile::unreadable(key, format!("cannot be listed: {error}")));
                 }

@@ -19,6 +19,7 @@ use super::in_flight::InFlight;
 use super::overflow::Overflow;
 use super::pace::{Arrivals, BucketSources, Kind, POLL};
 use super::pending::{Lost, Pending, Risk, Serial};
+use super::precedence::Precedence;
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
 use super::reconcile::losses::Successors;
 use super::reconcile::{Missing, Reconciler, Scanned};
@@ -101,6 +102,7 @@ struct Discoverer {
     polling: Option<Polling>,
     pending: Pending,
     tables: Tables,
+    precedence: Precedence,
     note: Note,
     note_work: NoteWork,
     /// Those who wait until the files up to there are noted or committed.
@@ -224,6 +226,7 @@ impl Discoverer {
             polling: None,
             pending: Pending::default(),
             tables: Tables::default(),
+            precedence: Precedence::default(),
             note: Note::default(),
             note_work: NoteWork::None,
             note_waiters: Vec::new(),
@@ -676,9 +679,13 @@ impl Discoverer {
             Event::Untraced(Ok(tasks), reply) => self.note_untraced(tasks, reply),
             Event::Untraced(Err(cause), reply) => drop(reply.send(Err(cause))),
             Event::Overflow(event) => self.on_overflow(event, now),
-            Event::RecordedLost(lost, Successors { twins, holders }) => {
+            Event::RecordedLost(lost, Successors { twins, holders, moves }) => {
+                let entered = Vec::from_iter(moves.iter().map(|(lost, ..)| self.pending.entered(lost)));
                 lost.iter().for_each(|it| self.pending.recorded(it));
                 holders.into_iter().for_each(|task| self.pending.add_holder(task, now));
+                for ((lost, key, version), entered) in moves.iter().zip(entered) {
+                    self.pending.pass_waiters_on(lost, entered.unwrap_or(now), (key, version));
+                }
                 twins.iter().for_each(|twin| self.pending.disown_heir(twin));
                 // One may have gone, and been dropped, since it was seen.
                 self.inherit(twins, now);
@@ -722,17 +729,28 @@ impl Discoverer {
         if scan.has_overflow && tasks.iter().any(|task| self.has_just_landed(task, store_time)) {
             self.arrivals.landed(now);
         }
+        self.precedence.order(&scanned.versions.unread, tasks, now);
+        let is_failing = scanned.versions.failure.map(|cause| self.fail(cause, now)).is_some();
         scanned.hidden.into_iter().for_each(|task| self.pending.add_ousted(task, Duration::ZERO, now));
         let unlisted_for = self.unlisted_for(now);
         let (unqueued, overflow) = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
         self.add_overflow(&scan.after, scanned.rest_after.as_deref().or(scan.through.as_deref()), overflow);
         self.last_file_at = self.last_file_at.max(scanned.newest);
         let idle = scanned.newest.map(|newest| self.node.time_at(Place::of(&self.source)).from.since(newest));
+        // A wait needs another listing, to find a missed file under its next name.
+        let is_awaited = |date: Timestamp| {
+            self.waiters
+                .iter()
+                .any(|it| it.keys.is_none() && date <= store_time.minus(now - it.since).plus(DATES_DIFFER_BY))
+        };
+        let look_again = scanned.missed_since.is_some_and(is_awaited).then(|| scan.after.clone());
         let listed = Listed {
             fingerprints: scanned.fingerprints,
             skipped: scanned.skipped,
             drafts: scanned.drafts,
             merged_with_ledger: scanned.merged_with_ledger,
+            versions_stopped_at: scanned.versions.stopped_at.or(look_again),
+            is_failing,
             rest_after: scanned.rest_after,
             idle: if landed { Some(Duration::ZERO) } else { idle },
             grows_at_end: scanned.grows_at_end,
@@ -810,11 +828,13 @@ impl Discoverer {
         let source_age = self.node.catalog.added_within(self.source.id);
         let mut has_overwrites = false;
         for mut task in missing.tasks {
-            // If it was only renamed, that shows once its heir is indexed.
-            let has_heir =
-                task.is_of_deleted_object() && !self.pending.knows(&task) && self.pending.has_heir_of(&task);
-            if has_heir || !self.pending.lacks(&task, missing.as_of) {
+            if !self.pending.lacks(&task, missing.as_of) {
                 continue;
+            }
+            // If it was only renamed, that shows once its heir is indexed.
+            if let Some(heir) = self.pending.key_with_bytes_of(&task).filter(|_| task.is_of_deleted_object())
+            {
+                self.precedence.add(heir, &task.key, now);
             }
             let (fresh, room) = (task.reason == Reason::Fresh, self.pending.room(self.allowance));
             let mut age = age_by_dates(&task, self.source.added_at, store_time.to);
@@ -877,7 +897,8 @@ impl Discoverer {
         let all_queued_at = everything.filter(|_| unqueued.files == 0);
         self.all_listed_at = self.all_listed_at.max(everything.filter(|_| !unqueued.fresh));
         let unaudited = self.overflow.oldest().filter(|_| everything.is_some());
-        self.release_waiters(all_queued_at.filter(|_| unaudited.is_none()), now);
+        let with_versions = all_queued_at.min(summary.and_then(|it| it.versions));
+        self.release_waiters(with_versions.filter(|_| unaudited.is_none()), now);
         self.pending.hand_on_ages(summary.and_then(|it| it.latest), now);
         self.record_lost(all_queued_at, now);
         let stall = self.listing.as_ref().is_some_and(|(it, _)| it.is_stalled()).then_some(STALLED);
@@ -929,7 +950,8 @@ impl Discoverer {
             self.being_reported.append(&mut self.satisfied);
         }
         let (ranges, limits) = (self.listing.as_ref().map(|(_, it)| it), (OFFERS_PER_REPORT, self.allowance));
-        let offers = self.tables.take_offers(&mut self.pending, ranges, limits, now);
+        let mut offers = self.tables.take_offers(&mut self.pending, ranges, limits, now);
+        self.precedence.sift(&mut offers, &self.pending, now);
         self.report_due = ready.send((offers, health, now)).is_err();
     }
 

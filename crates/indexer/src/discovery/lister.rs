@@ -210,6 +210,12 @@ impl Lister {
         self.index_area.as_ref().is_some_and(|prefix| key.starts_with(prefix))
     }
 
+    /// Where a listing goes on that has got to this key.
+    pub(super) fn past_index_area(&self, key: &str) -> String {
+        let end = self.index_area.as_ref().filter(|_| self.in_index_area(key)).map(|area| format!("{area}~"));
+        end.filter(|end| **end > *key).unwrap_or_else(|| key.to_owned())
+    }
+
     /// The files above `after` and up to `through`, as they were at `since` or later.
     pub async fn page(&self, after: &str, through: Option<&str>, since: Instant) -> Result<Page, String> {
         let mut page = match &self.walker {
@@ -279,7 +285,7 @@ impl Lister {
             }
             if self.in_index_area(&file.key) {
                 if !std::mem::replace(&mut jumped, true) {
-                    listing = list(&format!("{}~", self.index_area.as_deref().unwrap_or_default()));
+                    listing = list(&self.past_index_area(&file.key));
                 }
             } else {
                 page.files.push(file);

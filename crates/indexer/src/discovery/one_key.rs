@@ -26,6 +26,7 @@ pub(crate) async fn tasks_for_key(
         just_before.pop().filter(char::is_ascii_alphanumeric).ok_or("the key ends in no letter or digit")?;
     just_before.extend([char::from(last as u8 - 1), 'z']);
     let scan = Scan {
+        versions_after: None,
         last_listing: None,
         after: just_before,
         through: Some(key.into()),

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileVersion, Tag, Timestamp};
 use spoor_net::NodeAddress;
 use spoor_store::{is_addressable, object_key, version_of};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
+pub(super) use crate::versions::fingerprint::{content_hash, fingerprint};
 use crate::views::{FolderId, prevails};
 
 /// S3 dates an object by when its upload began. Few take longer than these.
@@ -31,16 +32,6 @@ pub(crate) struct ListedFile {
     pub landed_by: Timestamp,
     /// Why this name, which may be a folder's, cannot be read.
     pub obstacle: Option<String>,
-}
-
-/// Of a key and its content. Baselines store these, so it must not change.
-pub(super) fn fingerprint(key: &str, version: &FileVersion) -> u64 {
-    xxh3_64_with_seed(key.as_bytes(), xxh3_64(&content_hash(version).to_le_bytes()))
-}
-
-/// An object keeps it when it is copied, and a local file when it is renamed or linked.
-pub(super) fn content_hash(version: &FileVersion) -> u64 {
-    xxh3_64_with_seed(version.etag.text().as_bytes(), version.size)
 }
 
 /// [`ListedFile::landed_by`], for an object.

@@ -123,12 +123,21 @@ struct Vanished {
     awaits_successor: bool,
     /// Its file is still there and longer, so no listing is needed to find its lines.
     has_grown: bool,
+    /// It was found to have an awaited file's lines, perhaps before any listing has shown it.
+    is_awaited: bool,
 }
 
 impl Vanished {
     fn of(entry: Entry, noticed: Instant) -> Self {
         let awaits_successor = entry.task.version.etag.inode().is_none();
-        Self { entry, noticed, is_being_recorded: false, awaits_successor, has_grown: false }
+        Self {
+            entry,
+            noticed,
+            is_being_recorded: false,
+            awaits_successor,
+            has_grown: false,
+            is_awaited: false,
+        }
     }
 }
 
@@ -165,8 +174,8 @@ pub(super) struct Pending {
     ousted: BTreeMap<VersionKey, Vanished>,
     heirs: Heirs,
     finished_heirs: Heirs,
-    /// Local files whose place an old offer or note of another name has taken, by the names that waiters know.
-    renamed: HashMap<Arc<str>, Task>,
+    /// The names to which the lines of waiting local files have passed, by the names that waiters know.
+    renamed: HashMap<Arc<str>, BTreeSet<Arc<str>>>,
     /// Local versions whose fate the note of their lines has decided. An offer may outlast that, and has no such note in format 5.
     settled: HashSet<VersionKey>,
     unoffered: BTreeSet<Arc<str>>,
@@ -224,8 +233,13 @@ impl Pending {
         }
         for (_, earlier) in self.ousted.range_mut(versions_of(&key)) {
             earlier.has_grown |= has_grown_to(&earlier.entry.task, &entry.task);
+            if std::mem::take(&mut earlier.is_awaited) {
+                entry.entered = entry.entered.min(earlier.entry.entered);
+            }
         }
+        let entered = entry.entered;
         self.put(entry, age, now);
+        self.entries.entry(key).and_modify(|it| it.entered = it.entered.min(entered));
     }
 
     fn new_entry(&mut self, task: Task, age: Duration, seen: Instant, now: Instant) -> Entry {
@@ -402,7 +416,15 @@ impl Pending {
             }
             self.forget_vanished(&key);
             entry.twin = self.heirs.add(&entry.task);
-            entry.twin.iter().for_each(|twin| self.note_heir_of(twin));
+            if let Some(twin) = entry.twin.clone() {
+                if let Some(before) =
+                    self.entry_at(&twin).filter(|_| entry.task.version.etag.inode().is_some())
+                {
+                    entry.entered = entry.entered.min(before.entered);
+                    self.renamed.entry(twin.clone()).or_default().insert(key.clone());
+                }
+                self.note_heir_of(&twin);
+            }
         }
         self.fresh += u64::from(entry.task.reason == Reason::Fresh);
         self.redone += u64::from(entry.task.reason.redoes().is_some());
@@ -508,22 +530,45 @@ impl Pending {
         is_new
     }
 
-    /// For an old offer or note whose key has no entry. Whoever waited for its file still does, under whichever name. Not so if
-    /// a listing brings it back, which may do that for ever.
+    /// For an old offer or note whose key has no entry. Whoever waited for its file still does. Not so if a listing brings it
+    /// back, which may do that for ever.
     fn take_back(&mut self, task: Task, age: Duration, now: Instant) {
         let key = task.key.clone();
         let own = self.vanished.get(&key).map(|it| &it.entry).filter(|it| it.task.same_work(&task));
-        let twin = self.heir_of(&task);
-        let entered = own.into_iter().chain(twin).map(|it| it.entered).min().unwrap_or(now);
-        self.renamed.extend(twin.map(|it| (it.task.key.clone(), it.task.clone())));
+        let entered = own.map_or(now, |it| it.entered);
         self.add(task, age, now);
-        self.entries.entry(key).and_modify(|it| it.entered = entered);
+        self.entries.entry(key).and_modify(|it| it.entered = it.entered.min(entered));
     }
 
-    /// What waits in the place of a local version.
-    fn heir_of(&self, task: &Task) -> Option<&Entry> {
-        let key = self.heirs.key_of(task).filter(|_| task.version.etag.inode().is_some())?;
-        self.entry_at(key).filter(|it| it.is_waiting())
+    /// Since when a lost file has held up waiters.
+    pub fn entered(&self, lost: &Task) -> Option<Instant> {
+        let gone = self.ousted.get(&version_key(lost)).or(self.vanished.get(&lost.key));
+        gone.map(|it| it.entry.entered)
+    }
+
+    /// Whoever waits for a lost local file then waits for the one that has its lines. Not so for its own log as that has grown,
+    /// which may go on for ever.
+    pub fn pass_waiters_on(
+        &mut self,
+        lost: &Task,
+        entered: Instant,
+        (key, version): (&Arc<str>, &FileVersion),
+    ) {
+        if *key == lost.key {
+            return;
+        }
+        let heir = self.heirs.key_of(&Task { version: version.clone(), ..lost.clone() }).cloned();
+        for key in heir.iter().chain([key]) {
+            self.renamed.entry(lost.key.clone()).or_default().insert(key.clone());
+            let ousted = self.ousted.get_mut(&(key.clone(), content_hash(version))).map(|it| {
+                it.is_awaited = true;
+                &mut it.entry
+            });
+            let vanished = self.vanished.get_mut(key).map(|it| &mut it.entry);
+            for entry in self.entries.get_mut(key).into_iter().chain(vanished).chain(ousted) {
+                entry.entered = entry.entered.min(entered);
+            }
+        }
     }
 
     fn entry_at(&self, key: &str) -> Option<&Entry> {
@@ -541,6 +586,11 @@ impl Pending {
     /// Whether a file with its bytes waits, or was done a moment ago.
     pub fn has_heir_of(&self, task: &Task) -> bool {
         self.heirs.has(task) || self.finished_heirs.has(task)
+    }
+
+    /// That of a waiting file.
+    pub fn key_with_bytes_of(&self, task: &Task) -> Option<&Arc<str>> {
+        self.heirs.key_of(task)
     }
 
     /// How many files are being looked for.
@@ -734,7 +784,10 @@ impl Pending {
     }
 
     pub fn forget_old_finishes(&mut self, now: Instant) {
-        self.renamed.retain(|_, task| self.heirs.has(task));
+        let is_awaited = |names: &BTreeSet<Arc<str>>| names.iter().any(|it| self.waits_since(it, now));
+        for key in Vec::from_iter(self.renamed.iter().filter(|it| !is_awaited(it.1)).map(|it| it.0.clone())) {
+            self.renamed.remove(&key);
+        }
         while let Some((at, key)) =
             self.finish_order.pop_front_if(|(at, _)| now - *at > REMEMBER_FINISHED_FOR)
         {
@@ -776,8 +829,16 @@ impl Pending {
 
     /// Whether it holds up those who began to wait then.
     pub fn waits_since(&self, key: &str, since: Instant) -> bool {
-        let heir = self.renamed.get(key).and_then(|task| self.heir_of(task));
-        heir.is_some_and(|it| it.entered <= since) || self.waits_under(key, since)
+        let (mut names, mut seen) = (vec![key], BTreeSet::new());
+        while let Some(name) = names.pop() {
+            if self.waits_under(name, since) {
+                return true;
+            }
+            names.extend(
+                self.renamed.get(name).into_iter().flatten().map(|it| &**it).filter(|it| seen.insert(*it)),
+            );
+        }
+        false
     }
 
     /// The same, if it still has that name.
@@ -902,6 +963,52 @@ mod tests {
                 pending.take_lost(Some(now + SECOND)).iter().for_each(|it| pending.recorded(it));
                 assert!(!pending.waits_since("log", began), "{case}");
             }
+        }
+    }
+
+    fn local(key: &str, size: u64) -> Task {
+        let mut task = example(1, key, size, Reason::Fresh);
+        task.version.etag = format!("\"1-1-{size}\"").into();
+        task
+    }
+
+    #[test]
+    fn a_log_that_listings_find_under_new_names_holds_its_waiters_until_it_is_read() {
+        let (mut pending, began) = (Pending::default(), Instant::now());
+        let now = began + SECOND;
+        pending.add(local("log", 1), SECOND, began);
+        for (old, new) in [("log", "log.1"), ("log.1", "log.2")] {
+            pending.hear(local(old, 1), Outcome::Stale, now);
+            pending.drop_if_stale(old, now);
+            pending.add(local(new, 1), SECOND, now);
+            pending.forget_old_finishes(now);
+            assert!(pending.waits_since("log", began), "{new}");
+        }
+        pending.hear(local("log.2", 1), Outcome::Done, now);
+        pending.forget_old_finishes(now);
+        assert!(!pending.waits_since("log", began) && pending.renamed.is_empty());
+    }
+
+    #[test]
+    fn the_file_that_has_a_lost_logs_lines_holds_its_waiters_whenever_it_is_listed() {
+        for is_listed_first in [true, false] {
+            let (mut pending, began, holder) = (Pending::default(), Instant::now(), local("log.1", 2));
+            let now = began + SECOND;
+            pending.inherit(local("log", 1), SECOND, began);
+            pending.drop_if_stale("log", began);
+            if is_listed_first {
+                pending.add(holder.clone(), SECOND, now);
+            }
+            let lost = pending.take_lost(Some(now)).remove(0);
+            let entered = pending.entered(&lost.task).unwrap();
+            pending.recorded(&lost);
+            pending.add_holder(holder.clone(), now);
+            pending.pass_waiters_on(&lost.task, entered, (&holder.key, &holder.version));
+            pending.add(local("log.1", 3), SECOND, now);
+            pending.take_lost(Some(now + SECOND)).iter().for_each(|it| pending.recorded(it));
+            assert!(pending.waits_since("log", began), "{is_listed_first}");
+            pending.hear(local("log.1", 3), Outcome::Done, now);
+            assert!(!pending.waits_since("log", began), "{is_listed_first}");
         }
     }
 

@@ -58,6 +58,10 @@ struct Range {
     drafts: Vec<String>,
     /// The listing showed everything that was there at this instant.
     listed: Option<Instant>,
+    /// The same for the versions that its bucket keeps.
+    versions_listed: Option<Instant>,
+    /// The key at which the look at those has stopped, and when it began.
+    unfinished_look: Option<(String, Instant)>,
     /// The fingerprints in the last listing, and when the range was last merged with the ledger.
     seen: Option<(Arc<[u64]>, Instant)>,
     /// Since a file last landed here.
@@ -108,6 +112,8 @@ pub(crate) struct Scan {
     pub landed_since: Option<Instant>,
     /// It was listed before, and some files found no room.
     pub has_overflow: bool,
+    /// Where the look at its versions goes on, unless that begins anew.
+    pub versions_after: Option<String>,
 }
 
 #[derive(Debug, Default)]
@@ -116,12 +122,17 @@ pub(crate) struct Listed {
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
     pub drafts: Vec<String>,
+    /// Its versions were then looked at too.
     pub merged_with_ledger: bool,
+    /// Those above this key were not, or some file there went before it could be opened.
+    pub versions_stopped_at: Option<String>,
     /// The page was full, and what lies above this key is not listed yet.
     pub rest_after: Option<String>,
     /// Since the newest file landed.
     pub idle: Option<Duration>,
     pub grows_at_end: bool,
+    /// Its versions cannot be listed.
+    pub is_failing: bool,
     pub series: Option<Series>,
     pub outlook: Outlook,
     pub unqueued: Unqueued,
@@ -210,6 +221,7 @@ impl Ranges {
                 idle: Some(Age::new(saved.idle.saturating_add(age), now)),
                 watched_since: saved.is_watched.then_some(now),
                 is_promising: saved.is_promising,
+                versions_listed: Some(now),
                 ..Range::default()
             };
             (saved.after, range)
@@ -337,7 +349,11 @@ impl Ranges {
         for after in self.due_for_poll(pace, now).into_iter().rev() {
             self.push(after, now, true);
         }
-        for after in self.next_in_sweep(pace).into_iter().chain(self.owing_with_room(room)) {
+        let is_awaited = |range: &Range| {
+            range.unfinished_look.is_some() && range.versions_listed < Some(self.relist_since) && !range.busy
+        };
+        let awaited = Vec::from_iter(self.ranges.iter().filter(|it| is_awaited(it.1)).map(|it| it.0.clone()));
+        for after in self.next_in_sweep(pace).into_iter().chain(self.owing_with_room(room)).chain(awaited) {
             self.push(after, now, false);
         }
     }
@@ -492,6 +508,8 @@ impl Ranges {
                             || left.files + range.files <= limit(idle(left) && idle(range))) =>
                 {
                     left.listed = left.listed.min(range.listed);
+                    left.versions_listed = left.versions_listed.min(range.versions_listed);
+                    left.unfinished_look = left.unfinished_look.take().or(range.unfinished_look.take());
                     left.idle = left.idle.into_iter().chain(range.idle).min_by_key(|idle| idle.at(now));
                     left.unqueued.add(range.unqueued, now);
                     left.watched_since = left.watched_since.or(range.watched_since);
@@ -528,8 +546,13 @@ impl Ranges {
             (range.busy, range.distrusted) = (true, false);
             self.busy += 1;
             let only_new_files = range.has_only_new_files();
-            let seen =
-                range.seen.as_ref().filter(|(_, merged)| only_new_files && *merged >= self.relist_since);
+            // Somebody may be waiting for a look that began since.
+            let is_up_to_date = range.versions_listed >= Some(self.relist_since);
+            let versions_after = range.unfinished_look.as_ref().map(|(key, _)| key.clone());
+            let seen = range
+                .seen
+                .as_ref()
+                .filter(|(_, merged)| only_new_files && is_up_to_date && *merged >= self.relist_since);
             let seen = seen.map(|(fingerprints, _)| fingerprints.clone());
             let landed_since = range.listed.filter(|_| only_new_files);
             let last_listing = range.seen.as_ref().map(|(fingerprints, _)| fingerprints.clone());
@@ -543,6 +566,7 @@ impl Ranges {
                 only_new_files,
                 landed_since,
                 has_overflow,
+                versions_after,
             });
         }
         None
@@ -560,6 +584,7 @@ impl Ranges {
     }
 
     pub fn listed(&mut self, scan: &Scan, listed: Listed, now: Instant) {
+        let relist_since = self.relist_since;
         let range = self.release(scan);
         let before = range.clone();
         let merged =
@@ -567,7 +592,18 @@ impl Ranges {
         let remembered = before.idle.filter(|_| listed.rest_after.is_none());
         let idle = listed.idle.map(|idle| Age::new(idle, now)).into_iter().chain(remembered);
         let files = listed.fingerprints.len();
+        let look_began = before.unfinished_look.as_ref().map_or(scan.due, |(_, began)| *began);
+        let (versions_listed, unfinished_look) = match listed.versions_stopped_at {
+            _ if !listed.merged_with_ledger => (before.versions_listed, before.unfinished_look.clone()),
+            Some(key) => (before.versions_listed, Some((key, look_began))),
+            None => (Some(look_began), None),
+        };
+        let is_outdated =
+            listed.merged_with_ledger && unfinished_look.is_none() && versions_listed < Some(relist_since);
         *range = Range {
+            versions_listed,
+            unfinished_look,
+            failing: listed.is_failing,
             files,
             skipped: listed.skipped,
             drafts: listed.drafts,
@@ -587,7 +623,7 @@ impl Ranges {
         self.awakenings +=
             u64::from(range.is_active(now) && before.listed.is_some() && !before.is_active(now));
         self.promising -= usize::from(before.is_promising);
-        if scan.due < self.relist_since {
+        if scan.due < self.relist_since || is_outdated {
             self.push(scan.after.clone(), now, false);
         }
         // A full page may end where its range does, and the next range starts there already.
@@ -615,6 +651,7 @@ impl Ranges {
         let rest = Range {
             files: before.files.saturating_sub(listed_files),
             listed: before.listed,
+            versions_listed: before.versions_listed,
             idle: before.idle.filter(|_| before.files <= self.page_files),
             // Until the rest is listed, it has to stand for all of the range that is unqueued.
             unqueued: before.unqueued,
@@ -658,7 +695,8 @@ impl Ranges {
         let watched = self.ranges.values().filter_map(|range| Some(range.listed?.max(range.watched_since?)));
         let latest = everything.and(watched.chain(failing.flatten()).min().or(everything));
         let skipped = self.ranges.values().map(|range| range.skipped).sum();
-        Summary { everything, latest, unqueued, skipped, failing: failing.is_some() }
+        let versions = self.ranges.values().map(|range| range.versions_listed).min().flatten();
+        Summary { everything, versions, latest, unqueued, skipped, failing: failing.is_some() }
     }
 }
 
@@ -666,6 +704,8 @@ impl Ranges {
 pub(crate) struct Summary {
     /// Every range was listed at or after this instant.
     pub everything: Option<Instant>,
+    /// So were the versions that its bucket keeps.
+    pub versions: Option<Instant>,
     /// Every range where files are expected, or that is failing, was listed at or after this instant.
     pub latest: Option<Instant>,
     pub unqueued: Unqueued,

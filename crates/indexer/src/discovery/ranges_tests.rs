@@ -78,6 +78,8 @@ impl World {
         );
         let newest = page.iter().map(|(_, landed)| **landed).max();
         let listed = Listed {
+            is_failing: false,
+            versions_stopped_at: None,
             drafts: Vec::new(),
             skipped: 0,
             fingerprints: vec![0; page.len()],

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,17 +22,17 @@ use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Time
 use spoor_store::{Abilities, ReadError, Reader, is_addressable, object_path};
 use tokio::time::{Instant, timeout};
 
+use self::first_looks::{EarlyLooks, Looked};
 use super::absences::Absences;
 use super::baseline::{Baseline, note_skipped_logs};
 use super::census::Census;
-use super::deleted::{DeletedObjects, Look};
 use super::given_up::twins_of;
 use super::history_end;
 use super::lister::Lister;
 use super::mapped::MappedLogs;
 use super::migration::migrate;
 use super::overflow_store::Run;
-use super::page::{ListedFile, Page, uploaded_by};
+use super::page::{ListedFile, Page, fingerprint, uploaded_by};
 use super::ranges::{Ranges, Scan};
 use super::remote::{Order, duty, order};
 use super::removal::can_have_been_removed;
@@ -39,6 +40,7 @@ use super::review::{Review, must_be_read_on_return};
 use super::saved_ranges;
 use super::series::{Outlook, Series};
 use super::stalls::Stalls;
+use super::unread_versions::{Findings, Look};
 use super::waiting;
 use crate::divisions::Takers;
 use crate::failure::{Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable};
@@ -46,6 +48,7 @@ use crate::node::{Node, Place};
 use crate::pipeline::{Known, has_drafts_name, may_be_mapped};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
+use crate::versions::kept::KeptVersions;
 use crate::views::Views;
 
 const REQUESTS_AT_ONCE: usize = 32;
@@ -73,7 +76,8 @@ pub(super) struct Reconciler {
     census_taker: Option<u64>,
     /// As [`saved_ranges::terms`] gives them.
     pub terms: Option<u64>,
-    deleted: DeletedObjects,
+    /// An entry has a version's ID, which may be before a listing has stored that its bucket keeps them.
+    has_seen_ids: AtomicBool,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
     hourly_looks: hourly_logs::Looks,
@@ -98,6 +102,9 @@ pub(super) struct Scanned {
     pub missing: Missing,
     /// Those that cannot be read, since another node has a later file of their key.
     pub hidden: Vec<Task>,
+    pub versions: Findings,
+    /// The oldest date of the local files that were listed and went before they were opened, perhaps to another name.
+    pub missed_since: Option<Timestamp>,
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
     pub drafts: Vec<String>,
@@ -157,7 +164,7 @@ impl Reconciler {
             reader,
             baseline,
             terms,
-            deleted: DeletedObjects::default(),
+            has_seen_ids: false.into(),
             absences: Mutex::new(Absences::new(patience)),
             stalls,
         })
@@ -211,6 +218,10 @@ impl Reconciler {
         if let Some(other) = &page.better_seen_by {
             self.give_way(self.views.complaint(other))?;
         }
+        let is_unseen = |file: &&ListedFile| {
+            scan.last_listing.as_ref().is_none_or(|last| last.binary_search(&file.fingerprint()).is_err())
+        };
+        let early = self.look_early(page.files.iter().filter(is_unseen).collect()).await;
         let mut fingerprints: Vec<u64> = page.files.iter().map(ListedFile::fingerprint).collect();
         fingerprints.sort_unstable();
         let newest = page.files.iter().map(|file| file.version.modified).max();
@@ -248,18 +259,21 @@ impl Reconciler {
         let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
         self.record_too_old(&pairs, has_landed).await?;
-        let mut tasks = self.tasks(pairs, has_landed, scan.last_listing.as_deref()).await;
+        let Looked { mut tasks, missed } =
+            self.tasks(pairs, has_landed, scan.last_listing.as_deref(), &early).await;
+        let unfound = BTreeSet::from_iter(missed.iter().map(|it| fingerprint(&it.key, &it.version)));
+        fingerprints.retain(|it| !unfound.contains(it));
         tasks.extend(duplicates.into_iter().chain(filled));
-        if seen.is_none() {
-            let (node, source, lister, after) = (&*self.node, &*self.source, &self.lister, &*scan.after);
-            let is_empty = fingerprints.is_empty() && after.is_empty() && through.is_none();
-            tasks.extend(
-                self.deleted.find(Look { node, source, lister, review, after, through }, is_empty).await,
-            );
-        }
+        let mut versions = match seen {
+            Some(_) => Findings::default(),
+            None => self.look_at_versions(scan, through).await,
+        };
+        tasks.append(&mut versions.tasks);
         Ok(Scanned {
             missing: Missing { tasks, as_of },
             hidden: self.newly_hidden(page.hidden).await?,
+            versions,
+            missed_since: missed.iter().map(|it| it.waits_from).min(),
             merged_with_ledger: seen.is_none(),
             fingerprints,
             skipped: page.skipped.len() as u64,
@@ -270,6 +284,22 @@ impl Reconciler {
             series,
             outlook,
         })
+    }
+
+    /// Until a bucket is known to keep versions, it is asked only where files land, and a failure counts for nothing.
+    async fn look_at_versions(&self, scan: &Scan, through: Option<&str>) -> Findings {
+        let Some(kept) = KeptVersions::of(&self.node, &self.source) else { return Findings::default() };
+        let is_on = kept.is_on() || self.has_seen_ids.load(Relaxed);
+        if !is_on && through.is_some() && scan.last_listing.is_none() {
+            return Findings::default();
+        }
+        let look = Look { node: &self.node, kept, lister: &self.lister, logs: &self.reader, through };
+        let found = look.after(scan.versions_after.as_ref().unwrap_or(&scan.after)).await;
+        if is_on || found.failure.is_none() {
+            found
+        } else {
+            Findings { stopped_at: None, failure: None, ..found }
+        }
     }
 
     /// The keys of the files that are dated before their source, and that its first listing lacked. If they are a page's,
@@ -364,7 +394,7 @@ impl Reconciler {
             differs.then(|| Task { rechecks, ..Task::of(entry.file, Reason::Fresh) })
         };
         let tasks = tokio::task::spawn_blocking(|| pairs.into_iter().filter_map(recheck).collect());
-        Ok(self.look_at(tasks.await.map_err(text)?, known).await)
+        Ok(self.look_at(tasks.await.map_err(text)?, known, &EarlyLooks::new()).await.tasks)
     }
 
     /// The files that waited under an earlier discoverer, and have not been indexed since.
@@ -438,8 +468,11 @@ impl Reconciler {
     ) -> Result<Missing, String> {
         let as_of = Instant::now();
         let files = stream::iter(keys).map(|key| self.current_version(key)).buffered(REQUESTS_AT_ONCE);
-        let (files, ledger) = tokio::try_join!(files.try_collect::<Vec<_>>(), self.ledger())?;
-        let files = Vec::from_iter(files.into_iter().flatten());
+        let files = async {
+            let files = Vec::from_iter(files.try_collect::<Vec<_>>().await?.into_iter().flatten());
+            Ok((self.look_early(files.iter().collect()).await, files))
+        };
+        let ((early, files), ledger) = tokio::try_join!(files, self.ledger())?;
         new_keys.extend(self.not_in_census(&files, None).await?);
         let pairs = self.look_up(&ledger, files).await?;
         // One that is indexed in another version stays pending, which keeps those lines and shows in the lag.
@@ -450,8 +483,8 @@ impl Reconciler {
         let (blocked, pairs): (_, Vec<_>) = pairs.into_iter().partition(is_blocked);
         self.record_obstacles(blocked).await?;
         let (new, others) = pairs.into_iter().partition(|(file, _)| new_keys.contains(&file.key));
-        let mut tasks = self.tasks(new, |_| true, Some(&[])).await;
-        tasks.extend(self.tasks(others, |_| false, None).await);
+        let mut tasks = self.tasks(new, |_| true, Some(&[]), &early).await.tasks;
+        tasks.extend(self.tasks(others, |_| false, None, &early).await.tasks);
         Ok(Missing { tasks, as_of })
     }
 
@@ -517,7 +550,7 @@ impl Reconciler {
         let mut pairs: Vec<Pair> = files.into_iter().map(|file| (file, None)).collect();
         let (mut at, mut amendments) = (0, Vec::new());
         while let Some(entry) = self.stalls.watch(entries.try_next()).await.map_err(text)? {
-            self.deleted.learn_from(&entry);
+            self.has_seen_ids.fetch_or(entry.file.version.id.is_some(), Relaxed);
             if takers.await_handover_of(entry.name()) {
                 continue;
             }
@@ -759,10 +792,11 @@ impl Reconciler {
         mut pairs: Vec<Pair>,
         has_landed: impl Fn(&ListedFile) -> bool,
         seen: Option<&[u64]>,
-    ) -> Vec<Task> {
+        early: &EarlyLooks,
+    ) -> Looked {
         self.look_at_hourly_logs(&mut pairs).await;
         let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
-        let Some(state) = snapshot.source(self.source.id) else { return tasks };
+        let Some(state) = snapshot.source(self.source.id) else { return Looked::default() };
         let under = |retained_from| Review { retained_from, ..self.review() };
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
@@ -850,10 +884,10 @@ impl Reconciler {
             tasks.extend(sample.into_iter().chain(self.readable(others).await));
         }
         self.tell_outer_sources(&tasks).await;
-        let mut tasks = self.look_at(tasks, known).await;
+        let mut looked = self.look_at(tasks, known, early).await;
         // The ledger accounts for these versions, so none of their lines is owed.
-        tasks.iter_mut().filter(|it| it.rechecks.is_some()).for_each(|it| it.glimpse = None);
-        tasks
+        looked.tasks.iter_mut().filter(|it| it.rechecks.is_some()).for_each(|it| it.glimpse = None);
+        looked
     }
 
     /// A source that has all this one's files too saves each first, and may take hours to find it by itself.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot, SourceState};
+use spoor_catalog::{Command, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::{ObjectKind, Source, SourceId, Timestamp};
 use spoor_store::{ReadError, Reader, object_path};
 use tokio::time::Instant;
@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::baseline::put_blob;
 use super::ranges::SavedRanges;
+use crate::divisions::revisions;
 use crate::node::Node;
 
 /// Raised when listings begin to record what they used to pass over.
@@ -39,11 +40,7 @@ pub(crate) fn register_name(source: SourceId) -> String {
 
 /// A hash of all that decides whether a listed file must be indexed. `None` if the source has changed already.
 pub(super) fn terms(snapshot: &Snapshot, source: &Source) -> Option<u64> {
-    let own = snapshot.source(source.id).filter(|state| *state.source == *source)?;
-    let pairs = snapshot.nestings().into_iter().map(|pair| [pair.outer, pair.inner]);
-    let neighbours = pairs.filter(|pair| pair.iter().any(|it| it.source.id == source.id)).flatten();
-    let revision = |state: &SourceState| (state.source.id, state.revised, state.bound_moved_back);
-    let revisions = Vec::from_iter(neighbours.chain([own]).map(revision));
+    let revisions = revisions(snapshot, source)?;
     Some(xxh3_64(&postcard::to_stdvec(&(env!("CARGO_PKG_VERSION"), LISTING_RULES, revisions)).ok()?))
 }
 

@@ -9,12 +9,13 @@ use spoor_model::{FileRef, FileVersion, Source};
 use spoor_records::text_of;
 use spoor_store::{EtagCheck, ReadError};
 
+use crate::Error;
 use crate::glimpse::{Finder, Glimpse};
-use crate::kept_versions::KeptVersions;
 use crate::node::{Node, Place};
 use crate::object_bytes::Object;
 use crate::pipeline::Marker;
-use crate::{Error, superseded};
+use crate::versions::judged::was_read;
+use crate::versions::kept::KeptVersions;
 
 pub(crate) struct Lost {
     pub file: FileRef,
@@ -56,9 +57,7 @@ pub(crate) async fn whereabouts(
 ) -> Result<Whereabouts, Error> {
     // No other entry's bytes are there to be compared.
     let has_it = |it: &FileEntry| it.file.version.same_content(&lost.version);
-    if superseded::was_read(ledger, lost).await?
-        || ledger.displaced(source.id, &lost.key).await?.iter().any(has_it)
-    {
+    if was_read(ledger, lost).await? || ledger.displaced(source.id, &lost.key).await?.iter().any(has_it) {
         return Ok(Whereabouts::InLedger);
     }
     let entry = ledger.file(source.id, &lost.key).await?;
@@ -132,7 +131,8 @@ async fn goes_on_from_kept(
     let Some(kept) = KeptVersions::of(node, source).filter(|_| object.version.id.is_some()) else {
         return Ok(false);
     };
-    match kept.after((node, source), object.key, |it| it.same_content(lost)).await.map(|it| it.known) {
+    let is_lost = |it: &FileVersion| it.same_content(lost);
+    match kept.history(object.key, is_lost).await.map(|mut it| it.newest_first.pop().filter(is_lost)) {
         Ok(Some(found)) => object.goes_on_from(&found).await,
         Ok(None) | Err(ReadError::Denied(_)) => Ok(false),
         Err(error) => Err(error),

@@ -158,6 +158,8 @@ pub(super) struct Admitted {
     pub folder: Option<Folder>,
     pub plan: Plan,
     pub turn: Turn,
+    /// The unread versions of its key that it starts with, so that its verdict is theirs.
+    pub outgrown: Vec<FileVersion>,
     /// This much of its text was there when its source was added.
     pub historical_bytes: u64,
     /// Once reading it has shown that the text which it continues was cut into other records, how those were cut.
@@ -304,6 +306,7 @@ pub(super) async fn admit(
             folder,
             plan,
             turn: Turn::Unknown,
+            outgrown: Vec::new(),
             historical_bytes: 0,
             old_cuts: None,
             unfounded: Vec::new(),

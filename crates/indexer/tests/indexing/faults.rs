@@ -13,6 +13,7 @@ use spoor_store::testing::{Faults, FaultyStore};
 use crate::cluster::{Cluster, LOGS, eventually, lines};
 
 const STALLED: Faults = Faults {
+    allows_heads: false,
     read_latency: Duration::ZERO,
     write_latency: Duration::ZERO,
     error_rate: 0.0,

@@ -1,5 +1,6 @@
 //! Files that leave their names while they wait. Only those whose lines are lost are gaps.
 
+mod awaited;
 mod late;
 mod local_proofs;
 mod many;

@@ -46,4 +46,4 @@ pub(crate) use renewed::Fetched;
 pub(crate) use secret::{Secret, TokenConnector, token_from};
 pub(crate) use service::no_retries;
 pub(crate) use silence::Sending;
-pub use versions::{KeyHistory, Versions};
+pub use versions::KeyHistory;

@@ -11,6 +11,7 @@ use super::marks::{RESERVED, decode_name, respell};
 use super::refusal::causes;
 use super::service::{has_root, holds_a_listing};
 use super::{Cloud, Refusal};
+use crate::Abilities;
 
 /// Versions and delete markers stand in one row.
 #[derive(Deserialize)]
@@ -24,6 +25,7 @@ enum Part {
     Version(Version),
     DeleteMarker(Marker),
     IsTruncated(bool),
+    NextKeyMarker(String),
     NextVersionIdMarker(String),
     EncodingType(String),
     #[serde(other)]
@@ -58,21 +60,38 @@ struct Page {
     next: Option<(String, String)>,
 }
 
-/// Of one key.
-#[derive(Default)]
-pub struct Versions {
-    pub newest_first: Vec<FileVersion>,
-    /// `None` if it has not been since the oldest of them.
-    pub last_deleted: Option<Timestamp>,
-    /// The one before those.
-    pub known: Option<FileVersion>,
-}
-
-/// What one page of a listing has of a key.
+/// What a listing has of one key.
 #[derive(Default)]
 pub struct KeyHistory {
     pub is_deleted: bool,
     pub newest_first: Vec<FileVersion>,
+    /// The dates of its delete markers.
+    pub deletions: Vec<Timestamp>,
+}
+
+impl KeyHistory {
+    fn add(&mut self, marker: &Marker) {
+        self.is_deleted |= marker.is_latest;
+        self.deletions.push(timestamp(marker.last_modified));
+    }
+
+    /// Whether its bucket has been told to keep versions.
+    pub fn shows_ids(&self, abilities: Abilities) -> bool {
+        let mut ids = self.newest_first.iter().filter_map(|it| it.id.as_ref());
+        !self.deletions.is_empty() || ids.any(|id| Some(&*id.0) != abilities.id_before_versioning)
+    }
+
+    pub fn was_deleted_after(&self, version: &FileVersion) -> bool {
+        self.deletions.iter().any(|it| *it >= version.modified)
+    }
+
+    /// Whether that one of its versions took the place of another, with no deletion between them.
+    pub fn has_overwritten(&self, version: &FileVersion) -> bool {
+        let before = self.newest_first.iter().skip_while(|it| *it != version).nth(1);
+        before.is_some_and(|before| {
+            !self.deletions.iter().any(|it| (before.modified..=version.modified).contains(it))
+        })
+    }
 }
 
 fn timestamp(time: jiff::Timestamp) -> Timestamp {
@@ -80,47 +99,81 @@ fn timestamp(time: jiff::Timestamp) -> Timestamp {
 }
 
 impl Cloud {
-    /// Those that were written after the newest one that `is_known`.
-    pub async fn versions_after(
+    /// Its newest versions, down to the first that `is_enough`.
+    pub async fn key_history(
         self: &Arc<Self>,
         bucket: (&str, &Access),
         key: &str,
-        is_known: impl Fn(&FileVersion) -> bool,
-    ) -> Result<Versions, Refusal> {
-        let (mut found, spelt, mut from) = (Versions::default(), respell(key, RESERVED), String::new());
+        mut is_enough: impl FnMut(&FileVersion) -> bool,
+    ) -> Result<KeyHistory, Refusal> {
+        let (mut found, query) =
+            (KeyHistory::default(), format!("max-keys=100&prefix={}", respell(key, RESERVED)));
+        let mut from = None;
         loop {
-            let page = self.versions_page(bucket, &format!("max-keys=100&prefix={spelt}{from}")).await?;
-            let deletions =
-                page.markers.iter().filter(|it| it.key == key).map(|it| timestamp(it.last_modified));
-            found.last_deleted = deletions.chain(found.last_deleted).max();
+            let page = self.filled_page(bucket, &query, from).await?;
+            page.markers.iter().filter(|it| it.key == key).for_each(|it| found.add(it));
             for (_, version) in page.versions.into_iter().filter(|(name, _)| name == key) {
-                if is_known(&version) {
-                    return Ok(Versions { known: Some(version), ..found });
-                }
+                let is_last = is_enough(&version);
                 found.newest_first.push(version);
+                if is_last {
+                    return Ok(found);
+                }
             }
-            let Some((_, id)) = page.next.filter(|(name, _)| name == key) else { return Ok(found) };
-            from = format!("&key-marker={spelt}&version-id-marker={}", respell(&id, RESERVED));
+            from = page.next.filter(|(name, _)| name == key);
+            if from.is_none() {
+                return Ok(found);
+            }
         }
     }
 
-    /// One page of the keys above `after`. If there are more, it also gives its last key, whose history may go on.
+    /// One page of the keys above `after`. If there may be more, it also gives its last key, whose history may go on.
     pub async fn key_histories(
         self: &Arc<Self>,
         bucket: (&str, &Access),
         prefix: &str,
         after: Option<&str>,
     ) -> Result<(BTreeMap<String, KeyHistory>, Option<String>), Refusal> {
-        let from = after.map(|key| format!("&key-marker={}", respell(key, RESERVED))).unwrap_or_default();
-        let page = self.versions_page(bucket, &format!("prefix={}{from}", respell(prefix, RESERVED))).await?;
-        let mut keys = BTreeMap::<_, KeyHistory>::new();
+        // For the same reason as `list_folder_by_folder`.
+        let goes_by_folders = !self.lists_rightly_from_any_key(&format!("s3://{}", bucket.0), bucket.1);
+        let folder = after.and_then(|key| key.rsplit_once('/')).map(|(folder, _)| folder);
+        let folder = folder.filter(|it| goes_by_folders && it.len() >= prefix.len());
+        let prefix = folder.map_or(prefix.to_owned(), |it| format!("{it}/"));
+        let (query, from) =
+            (format!("prefix={}", respell(&prefix, RESERVED)), after.map(|it| (it.into(), "".into())));
+        let page = self.filled_page(bucket, &query, from).await?;
+        // That is the least key above all of the folder's.
+        let last = page.next.map(|(key, _)| key).or(folder.map(|it| format!("{it}0")));
+        let mut keys = BTreeMap::from_iter(last.clone().map(|key| (key, KeyHistory::default())));
         for (key, version) in page.versions {
             keys.entry(key).or_default().newest_first.push(version);
         }
-        for Marker { key, is_latest, .. } in page.markers {
-            keys.entry(key).or_default().is_deleted |= is_latest;
+        page.markers.iter().for_each(|it| keys.entry(it.key.clone()).or_default().add(it));
+        Ok((keys, last))
+    }
+
+    /// The first page above that key and ID that has anything, or else the last. A server may give any number of empty ones.
+    async fn filled_page(
+        self: &Arc<Self>,
+        bucket: (&str, &Access),
+        query: &str,
+        mut from: Option<(String, String)>,
+    ) -> Result<Page, Refusal> {
+        loop {
+            let mut query = query.to_owned();
+            for (name, value) in from.iter().flat_map(|(key, id)| [("key", key), ("version-id", id)]) {
+                if !value.is_empty() {
+                    query += &format!("&{name}-marker={}", respell(value, RESERVED));
+                }
+            }
+            let page = self.versions_page(bucket, &query).await?;
+            match page.next.as_ref().filter(|_| page.versions.is_empty() && page.markers.is_empty()) {
+                None => return Ok(page),
+                Some(next) if next.0.is_empty() || Some(next) == from.as_ref() => {
+                    return Err(Refusal::passing("a listing of versions does not say where it goes on"));
+                }
+                next => from = next.cloned(),
+            }
         }
-        Ok((keys, page.next.map(|(key, _)| key)))
     }
 
     async fn versions_page(
@@ -151,7 +204,8 @@ fn read_page(body: &[u8]) -> Result<Page, Refusal> {
     let Reply { parts } = quick_xml::de::from_reader(body).map_err(Refusal::lasting)?;
     let is_encoded = parts.iter().any(|it| matches!(it, Part::EncodingType(name) if name == "url"));
     let decode = |name: String| if is_encoded { decode_name(&name) } else { name };
-    let (mut page, mut is_truncated, mut last_id) = (Page::default(), false, String::new());
+    let (mut page, mut is_truncated, mut last_key, mut last_id) =
+        (Page::default(), false, String::new(), String::new());
     for part in parts {
         match part {
             Part::Version(it) => {
@@ -161,12 +215,13 @@ fn read_page(body: &[u8]) -> Result<Page, Refusal> {
             }
             Part::DeleteMarker(it) => page.markers.push(Marker { key: decode(it.key), ..it }),
             Part::IsTruncated(it) => is_truncated = it,
+            Part::NextKeyMarker(it) => last_key = decode(it),
             Part::NextVersionIdMarker(it) => last_id = it,
             _ => {}
         }
     }
-    // MinIO's own marker is no key.
+    // MinIO's own marker is no key, so it serves only where the page has none.
     let keys = page.versions.iter().map(|(key, _)| key).chain(page.markers.iter().map(|it| &it.key));
-    page.next = keys.max().filter(|_| is_truncated).map(|key| (key.clone(), last_id));
+    page.next = is_truncated.then(|| (keys.max().cloned().unwrap_or(last_key), last_id));
     Ok(page)
 }

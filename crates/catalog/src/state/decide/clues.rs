@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use spoor_model::rotation::are_namesakes;
 use spoor_model::{FileId, FileRef};
 
+use super::files::Replacement;
 use super::{Draft, Stop};
 use crate::codec;
 use crate::state::rows::{Table, clue_key};
 use crate::state::succession::{Clue, Guard, Lead, Succession, name_in};
-use crate::state::{FileEntry, PublishedFile};
+use crate::state::{FileEntry, FileFailure, FileOutcome, PublishedFile};
 
 /// Many logs start alike, and the newest streams are the ones that get rotated.
 const LEADS_PER_CLUE: usize = 16;
@@ -68,6 +69,46 @@ impl Draft<'_> {
             self.write(key, Some(codec::encode(&leads)));
         }
         Ok(overtaken)
+    }
+
+    /// Remembers the verdict on each version of an object whose entry ends, whatever that was. `is_succession` if other
+    /// versions are being published.
+    pub(super) fn leave_verdicts(
+        &mut self,
+        entries: &[Replacement],
+        is_succession: bool,
+    ) -> Result<(), Stop> {
+        let mut clues = Vec::new();
+        for (old, new) in entries {
+            let Some(old @ FileEntry { file, outcome, .. }) = old else { continue };
+            let is_unfetched = outcome.failure().is_some_and(FileFailure::is_unfetched);
+            let goes_on = match new {
+                Some(new) => {
+                    let is_forgotten = new.outcome == FileOutcome::Forgotten && new.outcome != *outcome;
+                    new.file.version.same_content(&file.version)
+                        && new.file.version.id == file.version.id
+                        && !is_forgotten
+                }
+                // Its date tells that nothing is owed, and most objects end in this way.
+                None => *outcome == FileOutcome::Expired,
+            };
+            // One that could not be fetched stays, as a gap.
+            if goes_on
+                || (is_unfetched && is_succession)
+                || file.version.etag.inode().is_some()
+                || file.version.size == 0
+            {
+                continue;
+            }
+            // A forgotten entry may only be what a removed source has left.
+            let was_read = !is_unfetched && *outcome != FileOutcome::Forgotten;
+            let hashes = [
+                was_read.then(|| Clue::of_bytes(old.name(), &file.version)),
+                Clue::of_upload(old.name(), &file.version),
+            ];
+            clues.extend(hashes.into_iter().flatten().map(|it| (file, old.stream_id(), Clue::unguarded(it))));
+        }
+        self.leave(clues).map(drop)
     }
 
     /// Every object leaves a clue, which must not outlast its entry. It takes entries before and after a change.

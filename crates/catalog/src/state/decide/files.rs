@@ -166,6 +166,7 @@ impl Draft<'_> {
         entries: &[Replacement],
         published: Option<Timestamp>,
     ) -> Result<(), Stop> {
+        self.leave_verdicts(entries, published.is_some())?;
         for (old, new) in entries {
             let Some(FileEntry { file, .. }) = old.as_ref().or(new.as_ref()) else { continue };
             let value = new.as_ref().map(FileEntry::encode);

@@ -5,13 +5,20 @@ use std::ops::Range;
 
 use axum::http::{Method, Request};
 use flate2::write::GzEncoder;
+use futures::StreamExt;
 use object_store::ObjectStoreExt;
 use serde_json::{Value, json};
-use spoor_lab::harness::{Cluster, Minio, Node, Setup, bucket};
+use spoor_lab::harness::{Cluster, Minio, Node, Setup, bucket, wait_for};
 use spoor_store::{Cloud, Store, object_path};
 
 use crate::user::User;
 use crate::{start_cluster, start_minio};
+
+const DENY_VERSIONS: &str = r#",
+    {"Effect": "Deny", "Principal": "*", "Action": ["s3:GetObject", "s3:GetObjectVersion"],
+     "Resource": "arn:aws:s3:::logs/*", "Condition": {"StringLike": {"s3:versionid": "*-*"}}}"#;
+const LIST_VERSIONS: &str = r#",
+    {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucketVersions", "Resource": "arn:aws:s3:::logs"}"#;
 
 struct Site {
     user: User,
@@ -33,7 +40,7 @@ impl Site {
     }
 
     /// For what Spoor itself never does to a bucket.
-    async fn administer(&self, method: Method, target: &str, body: &'static str) {
+    async fn administer(&self, method: Method, target: &str, body: &str) {
         let cloud = Cloud::new([
             ("AWS_ENDPOINT_URL", &*self.minio.endpoint),
             ("AWS_ACCESS_KEY_ID", "spoor-lab"),
@@ -52,6 +59,34 @@ impl Site {
         self.administer(Method::PUT, "?versioning=", setting).await;
     }
 
+    /// The policy has these further statements.
+    async fn let_anyone_read(&self, more: &str) {
+        let policy = format!(
+            r#"{{"Version": "2012-10-17", "Statement": [
+            {{"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::logs"}},
+            {{"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::logs/*"}}{more}]}}"#
+        );
+        self.administer(Method::PUT, "?policy=", &policy).await;
+    }
+
+    /// A policy does not bind MinIO's root, so this node signs nothing.
+    async fn anonymous_cluster(&self) -> (Cluster, tempfile::TempDir) {
+        let scratch = tempfile::tempdir().unwrap();
+        let setup = Setup {
+            spoor: env!("CARGO_BIN_EXE_spoor").into(),
+            index: scratch.path().join("index").display().to_string(),
+            s3_endpoint: Some(self.minio.endpoint.clone()),
+            node_args: vec!["--cores=2".into()],
+            logs: scratch.path().into(),
+        };
+        let mut command = setup.command();
+        command.env("AWS_SKIP_SIGNATURE", "true").env_remove("AWS_ACCESS_KEY_ID");
+        let nodes = vec![Node::start_as(command, &setup).await.unwrap()];
+        let denied = Cluster { setup, nodes };
+        denied.add_source("logs", "s3://logs/app").await.unwrap();
+        (denied, scratch)
+    }
+
     /// Gives the version's ID.
     async fn write(&self, name: &str, numbers: Range<u32>) -> Option<String> {
         let id = self.put(name, numbers).await;
@@ -59,13 +94,15 @@ impl Site {
         id
     }
 
-    /// While no node runs, it writes each key, or deletes it if it is given no lines.
+    /// While no node runs, it writes each key, or else deletes or empties it.
     async fn during_an_outage(&mut self, steps: &[(&str, Range<u32>)]) {
         self.user.cluster.nodes.remove(0).process.terminate().await.unwrap();
         for (name, numbers) in steps {
-            match numbers.is_empty() {
-                true => self.logs.delete(&object_path(&format!("app/{name}"))).await.unwrap(),
-                false => drop(self.put(name, numbers.clone()).await),
+            let path = object_path(&format!("app/{name}"));
+            match numbers {
+                _ if *numbers == DELETE => self.logs.delete(&path).await.unwrap(),
+                _ if *numbers == EMPTY => drop(self.logs.put(&path, "".into()).await.unwrap()),
+                _ => drop(self.put(name, numbers.clone()).await),
             }
         }
         self.user.cluster = Cluster::start(self.user.cluster.setup.clone(), 1).await.unwrap();
@@ -132,26 +169,8 @@ async fn an_overwritten_object_leaves_no_gap_before_or_after_that_is_found_on_mi
 async fn a_reader_that_is_denied_versions_finds_current_lines_and_names_its_gaps_on_minio() {
     let site = Site::new().await;
     site.turn_versioning_on().await;
-    let policy = r#"{"Version": "2012-10-17", "Statement": [
-        {"Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket", "Resource": "arn:aws:s3:::logs"},
-        {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::logs/*"},
-        {"Effect": "Deny", "Principal": "*", "Action": ["s3:GetObject", "s3:GetObjectVersion"],
-         "Resource": "arn:aws:s3:::logs/*", "Condition": {"StringLike": {"s3:versionid": "*-*"}}}]}"#;
-    site.administer(Method::PUT, "?policy=", policy).await;
-    // A policy does not bind MinIO's root, so this node signs nothing.
-    let scratch = tempfile::tempdir().unwrap();
-    let setup = Setup {
-        spoor: env!("CARGO_BIN_EXE_spoor").into(),
-        index: scratch.path().join("index").display().to_string(),
-        s3_endpoint: Some(site.minio.endpoint.clone()),
-        node_args: vec!["--cores=2".into()],
-        logs: scratch.path().into(),
-    };
-    let mut command = setup.command();
-    command.env("AWS_SKIP_SIGNATURE", "true").env_remove("AWS_ACCESS_KEY_ID");
-    let nodes = vec![Node::start_as(command, &setup).await.unwrap()];
-    let denied = Cluster { setup, nodes };
-    denied.add_source("logs", "s3://logs/app").await.unwrap();
+    site.let_anyone_read(DENY_VERSIONS).await;
+    let (denied, _scratch) = site.anonymous_cluster().await;
     let search = async || {
         denied.wait_until_indexed().await.unwrap();
         let answer = denied.client(0).search("event").await.unwrap();
@@ -226,6 +245,7 @@ async fn versions_that_were_overwritten_unread_are_indexed_in_turn_on_minio() {
 }
 
 const DELETE: Range<u32> = 0..0;
+const EMPTY: Range<u32> = 1..1;
 
 async fn site_with_a_rule() -> Site {
     let site = Site::new().await;
@@ -385,4 +405,88 @@ async fn deleted_objects_that_are_found_after_one_with_their_lines_are_shown_too
             .await;
         assert_eq!(site.user.search(&["event", "--limit=5000"]).await.len(), 40, "{keys:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_version_behind_an_empty_one_is_read_on_minio() {
+    let mut site = site_with_a_rule().await;
+    site.write("first.gz", 10..20).await;
+    site.during_an_outage(&[("a.gz", 0..5), ("a.gz", EMPTY), ("a.gz", 5..10), ("a.gz", EMPTY)]).await;
+    site.assert_finds(0..20, 10).await;
+    site.user.alerts("all", 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_log_that_is_moved_after_its_last_growth_is_shown_once_on_minio() {
+    for (was_read, new_name) in [(true, "done/a.gz"), (true, "other.gz"), (false, "done/a.gz")] {
+        let mut site = site_with_a_rule().await;
+        site.write(if was_read { "a.gz" } else { "first.gz" }, 0..10).await;
+        let start = if was_read { 0 } else { 10 };
+        let steps = [("a.gz", start..15), ("a.gz", start..20), (new_name, start..20), ("a.gz", DELETE)];
+        site.during_an_outage(&steps).await;
+        site.assert_finds(0..20, 0).await;
+        assert_eq!(site.user.alerts("all", 20).await.len(), 20, "{was_read} {new_name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_wait_covers_the_versions_before_one_that_was_moved_on_minio() {
+    let mut site = site_with_a_rule().await;
+    site.write("first.gz", 20..30).await;
+    site.during_an_outage(&[("a.gz", 0..10), ("a.gz", 10..20), ("done/a.gz", 10..20), ("a.gz", DELETE)])
+        .await;
+    site.assert_finds(0..30, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn versioning_that_is_turned_on_later_is_noticed_on_minio() {
+    let mut site = Site::new().await;
+    site.write("first.gz", 10..20).await;
+    site.turn_versioning_on().await;
+    site.during_an_outage(&[("a.gz", 0..10), ("a.gz", DELETE)]).await;
+    site.assert_finds(0..20, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_deleted_object_is_found_in_a_folder_with_a_large_sibling_on_minio() {
+    let mut site = site_with_a_rule().await;
+    let keys =
+        (0..2_000).map(|n| (format!("{}/{n:04}.gz", if n < 1_100 { "web-old" } else { "web" }), n + 1));
+    let put = |(key, n): (String, u32)| {
+        let site = &site;
+        async move { drop(site.put(&key, n..n + 1).await) }
+    };
+    futures::stream::iter(keys).for_each_concurrent(8, put).await;
+    site.user.cluster.wait_until_indexed().await.unwrap();
+    site.during_an_outage(&[("web/9999.gz", 0..1), ("web/9999.gz", DELETE)]).await;
+    site.assert_finds(0..2_001, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_version_that_is_denied_is_a_gap_until_it_is_read_behind_its_successor_on_minio() {
+    let site = Site::new().await;
+    site.turn_versioning_on().await;
+    site.let_anyone_read(&[LIST_VERSIONS, DENY_VERSIONS].concat()).await;
+    let (cluster, scratch) = site.anonymous_cluster().await;
+    let reader = User { cluster, scratch };
+    let search = async || {
+        let _ = reader.cluster.wait_until_indexed().await;
+        let answer = reader.cluster.client(0).search("event").await.unwrap();
+        (answer.lines.len(), answer.summary.uncovered.len())
+    };
+    reader.ok(&["source", "set", "logs", "--exclude=a.gz"]).await;
+    assert_eq!(search().await, (0, 0));
+    site.put("a.gz", 0..10).await;
+    site.put("a.gz", 10..30).await;
+    reader.ok(&["source", "set", "logs", "--exclude=nothing"]).await;
+    assert_eq!(search().await, (20, 1));
+    site.let_anyone_read(LIST_VERSIONS).await;
+    let is_whole = async || Ok((search().await == (30, 0)).then_some(()));
+    wait_for("the gap to end", std::time::Duration::from_secs(120), is_whole).await.unwrap();
 }

@@ -1,7 +1,7 @@
 //! Opens each new local file, on whichever node has it, before it counts as waiting. And each object that is held up.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::iter::{repeat, repeat_n};
 use std::path::Path;
 use std::sync::Arc;
@@ -15,8 +15,8 @@ use spoor_net::Services;
 use spoor_store::ReadError;
 use tokio::task::spawn_blocking;
 
-use super::{Reconciler, text};
-use crate::discovery::page::ListedFile;
+use super::{Pair, Reconciler, text};
+use crate::discovery::page::{ListedFile, fingerprint};
 use crate::discovery::pending::Risk;
 use crate::glimpse::{Glimpse, OBJECT_BYTES_MAX};
 use crate::node::Node;
@@ -29,6 +29,8 @@ use crate::views::serve_view;
 const LOOKS: &str = "views.first_looks.6";
 /// Of a page's old files, only the newest are opened, or a large backfill would hold up the listing.
 const OLD_FILES_PER_PAGE: usize = 1_000;
+/// Each costs a look-up in the ledger.
+const EARLY_FILES_PER_PAGE: usize = 1_000;
 /// The listing waits while this much text is read of a page's new files, and of its old ones.
 const NEW_BYTES_PER_PAGE: u64 = 1 << 30;
 const OLD_BYTES_PER_PAGE: u64 = 64 << 20;
@@ -40,6 +42,23 @@ const OBJECTS_PER_ROUND: usize = 32;
 const CHEAP_OBJECT_BYTES: u64 = 256 << 10;
 /// Long enough for a deputy to take over.
 const DISPATCHER_PATIENCE: Duration = Duration::from_millis(1_500);
+
+#[derive(Default)]
+pub(super) struct Looked {
+    pub tasks: Vec<Task>,
+    /// These left their names, or were cut, before they could be opened. Nothing could prove where their lines are, as after
+    /// an ordinary rotation, so they count as not found yet and are never called pending.
+    pub missed: Vec<Task>,
+}
+
+impl Looked {
+    pub fn all(self) -> Vec<Task> {
+        [self.tasks, self.missed].concat()
+    }
+}
+
+/// By key.
+pub(super) type EarlyLooks = HashMap<Arc<str>, Task>;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Depth {
@@ -147,15 +166,7 @@ impl Reconciler {
         if files.is_empty() {
             return Ok(Vec::new());
         }
-        let (ledger, mut tasks, mut known) = (self.ledger().await?, Vec::new(), HashMap::new());
-        for (ListedFile { key, version, .. }, entry) in self.look_up(&ledger, files).await? {
-            known.extend(entry.map(|it| (key.clone(), Known::of(&it))));
-            tasks.push(Task::of(
-                FileRef { id: FileId(0), source: self.source.id, key, version },
-                Reason::Fresh,
-            ));
-        }
-        let mut tasks = self.look_at(tasks, known).await;
+        let mut tasks = self.look_at_new(self.look_up(&self.ledger().await?, files).await?).await.all();
         // It has been replaced since, or its node has not answered. The next listing tells.
         tasks
             .extract_if(.., |it| it.start.is_none_or(|it| it.bytes == 0) && it.glimpse.is_none())
@@ -164,8 +175,46 @@ impl Reconciler {
         Ok(tasks)
     }
 
-    pub(super) async fn look_at(&self, mut tasks: Vec<Task>, known: HashMap<String, Known>) -> Vec<Task> {
-        let unread = (0..tasks.len()).filter(|&at| self.is_local() && tasks[at].reason.redoes().is_none());
+    /// Opens the new files of a listing before any wait for the index's store, during which they may be rotated away. It goes by
+    /// the ledger as this node has it, which at worst notes some lines that are indexed.
+    pub(super) async fn look_early(&self, mut files: Vec<&ListedFile>) -> EarlyLooks {
+        files.retain(|it| {
+            self.is_local() && it.obstacle.is_none() && self.baseline.reason_for(it) != Reason::Historical
+        });
+        files.sort_by_key(|it| Reverse(it.landed_by));
+        let files = files.into_iter().take(EARLY_FILES_PER_PAGE).cloned().collect();
+        let mut pairs = self.look_up(&self.node.catalog.ledger(), files).await.unwrap_or_default();
+        pairs.retain(|(file, entry)| {
+            entry.as_ref().is_none_or(|it| !it.file.version.same_content(&file.version))
+        });
+        let Looked { tasks, .. } = self.look_at_new(pairs).await;
+        tasks.into_iter().map(|it| (it.key.clone(), it)).collect()
+    }
+
+    async fn look_at_new(&self, pairs: Vec<Pair>) -> Looked {
+        let (mut tasks, mut known) = (Vec::new(), HashMap::new());
+        for (ListedFile { key, version, .. }, entry) in pairs {
+            known.extend(entry.map(|it| (key.clone(), Known::of(&it))));
+            tasks.push(Task::of(
+                FileRef { id: FileId(0), source: self.source.id, key, version },
+                Reason::Fresh,
+            ));
+        }
+        self.look_at(tasks, known, &EarlyLooks::new()).await
+    }
+
+    pub(super) async fn look_at(
+        &self,
+        mut tasks: Vec<Task>,
+        known: HashMap<String, Known>,
+        early: &EarlyLooks,
+    ) -> Looked {
+        for (task, seen) in tasks.iter_mut().filter_map(|task| early.get(&task.key).map(|it| (task, it))) {
+            (task.start, task.born, task.glimpse) = (seen.start, seen.born, seen.glimpse.clone());
+        }
+        let is_unseen =
+            |it: &Task| self.is_local() && it.reason.redoes().is_none() && !early.contains_key(&it.key);
+        let unread = (0..tasks.len()).filter(|&at| is_unseen(&tasks[at]));
         let file = |at: usize| {
             let Task { key, version, .. } = &tasks[at];
             (
@@ -181,18 +230,23 @@ impl Reconciler {
         let (places, files): (Vec<_>, Vec<_>) = new.into_iter().chain(old).unzip();
         let files = Vec::from_iter(files.into_iter().zip(depths.chain(repeat(Depth::Unopened))));
         if files.is_empty() {
-            return tasks;
+            return Looked { tasks, missed: Vec::new() };
         }
         let question =
             Question { source: self.source.id, files: files.clone(), new_bytes: NEW_BYTES_PER_PAGE };
         // If decoding panics, it will again when the file is indexed, which blames the file.
         let looks = self.stalls.watch(look_at(&self.node, self.source.url.clone(), question)).await;
-        let mut unseen = Vec::new();
+        let (mut unseen, mut missed) = (Vec::new(), BTreeSet::new());
         for ((at, file), look) in places.into_iter().zip(files).zip(looks.unwrap_or_default()) {
             match look.is_missing && self.views.differ() {
                 // It may not have left its name, but be another node's.
                 true => unseen.push((at, file)),
-                false => note(&mut tasks[at], look),
+                false => {
+                    missed.extend(
+                        look.came_too_late().then(|| fingerprint(&tasks[at].key, &tasks[at].version)),
+                    );
+                    note(&mut tasks[at], look)
+                }
             }
         }
         if !unseen.is_empty() {
@@ -203,6 +257,8 @@ impl Reconciler {
             let looks = answers.into_iter().flatten().flat_map(|looks| places.iter().zip(looks));
             looks.filter(|(_, look)| !look.is_missing).for_each(|(&at, look)| note(&mut tasks[at], look));
         }
-        tasks
+        let (missed, tasks) =
+            tasks.into_iter().partition(|it| missed.contains(&fingerprint(&it.key, &it.version)));
+        Looked { tasks, missed }
     }
 }

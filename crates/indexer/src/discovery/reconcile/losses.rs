@@ -9,9 +9,9 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
     Command, CommitError, FileEntry, FileFacts, FileFailure, FileOutcome, KnownBy, Ledger, PublishedFile,
-    Refusal, SIXTH, Succession, displaced_key,
+    Refusal, SIXTH, Succession,
 };
-use spoor_model::{FileId, FileRef, Overwrites, Source, SourceId, Tag};
+use spoor_model::{FileId, FileRef, FileVersion, Overwrites, Source, SourceId, Tag};
 use spoor_net::Services;
 
 use super::{AMENDMENTS_PER_COMMIT, REQUESTS_AT_ONCE, Reconciler, is_done, text};
@@ -27,6 +27,7 @@ use crate::moves::objects::{self, Whereabouts};
 use crate::node::{Node, Place};
 use crate::pipeline::{Holder, Known, Sought, is_read_as_file, is_read_as_version, look_for, may_be_mapped};
 use crate::task::{Reason, Task};
+use crate::versions::fingerprint::displaced_gap;
 use crate::views::serve_view;
 
 const WHEREABOUTS: &str = "views.whereabouts.6";
@@ -38,12 +39,6 @@ enum Fate {
     InTwin(Task),
     /// With the gap that it is, unless its lines are found elsewhere, and its key's entry.
     Unknown(Task, Box<PublishedFile>, Option<FileId>),
-}
-
-/// The same whoever records it, so that one loss makes one entry.
-fn displaced_entry(task: &Task) -> (FileId, String) {
-    let id = FileId(fingerprint(&task.key, &task.version) ^ u64::from(task.source.0));
-    (id, displaced_key(&task.key, id.0))
 }
 
 /// Whether the entry has the task's lines, or is their gap.
@@ -84,6 +79,8 @@ pub(crate) struct Successors {
     pub twins: Vec<Task>,
     /// Local ones, which may have come since the last listing and go before the next.
     pub holders: Vec<Task>,
+    /// Each lost local file with the key and version of each that has any of its lines.
+    pub moves: Vec<(Task, Arc<str>, FileVersion)>,
 }
 
 async fn look_in_folders(node: &Node, source: Arc<Source>, all: Vec<Sought>) -> Result<Findings, String> {
@@ -155,7 +152,7 @@ impl Reconciler {
             }
         }
         if self.is_local() {
-            let (open, holders) = self.not_in_folders(tasks).await?;
+            let (open, holders) = self.not_in_folders(tasks, successors).await?;
             self.note_holders(&ledger, holders, successors).await?;
             tasks = self.not_in_index(open).await?;
         }
@@ -207,11 +204,20 @@ impl Reconciler {
     }
 
     /// Those whose lines are not all in files that the listings of any node find, and the files that have any.
-    async fn not_in_folders(&self, tasks: Vec<Task>) -> Result<(Vec<Sought>, Vec<Held>), String> {
+    async fn not_in_folders(
+        &self,
+        tasks: Vec<Task>,
+        successors: &mut Successors,
+    ) -> Result<(Vec<Sought>, Vec<Held>), String> {
         let mut holders = BTreeMap::new();
         let mut note = |all: &[Sought], found: Vec<Holder>| {
             for (at, key, version) in found {
                 let Sought { task: lost, glimpse, shares, .. } = &all[at];
+                successors.moves.push((
+                    Task { glimpse: None, ..lost.clone() },
+                    key.as_str().into(),
+                    version.clone(),
+                ));
                 // Its bytes were found in their place, unless its lines had to be looked for.
                 let end = glimpse.as_ref().and_then(Glimpse::end).filter(|_| shares.is_empty());
                 let (end, print) = (end.unwrap_or(u64::MAX), fingerprint(&key, &version));
@@ -278,8 +284,15 @@ impl Reconciler {
             }
         }
         successors.twins.extend(self.with_other_digests(mapped).await?);
-        let looks = self.look_at(unread.iter().map(|it| it.task.clone()).collect(), known).await;
-        for (look, Held { task, end }) in looks.into_iter().zip(unread) {
+        let tasks = unread.iter().map(|it| it.task.clone()).collect();
+        let looks = self.look_at(tasks, known, &Default::default()).await.tasks;
+        let mut looks =
+            HashMap::<_, _>::from_iter(looks.into_iter().map(|it| (fingerprint(&it.key, &it.version), it)));
+        for Held { task, end } in unread {
+            let Some(look) = looks.remove(&fingerprint(&task.key, &task.version)) else {
+                successors.holders.push(task);
+                continue;
+            };
             let is_kept = |now: &ListedFile| {
                 now.version.same_content(&task.version) || task.version.etag.has_grown_to(&now.version.etag)
             };
@@ -354,7 +367,7 @@ impl Reconciler {
         let entry = entry_of(key).await?;
         let entry_id = entry.as_ref().map(|it| it.file.id);
         let account = match entry.clone().filter(|it| accounts_for(it, &task)) {
-            None => entry_of(&displaced_entry(&task).1).await?,
+            None => entry_of(&displaced_gap(task.source, key, version).1).await?,
             own => own,
         };
         if let Some(account) = account {
@@ -437,7 +450,7 @@ impl Reconciler {
         let mut gap =
             self.unread(task.key.to_string(), task.version.clone(), FileOutcome::Failed(failure), entry);
         if is_key_taken {
-            (gap.file.id, gap.file.key) = displaced_entry(task);
+            (gap.file.id, gap.file.key) = displaced_gap(task.source, &task.key, &task.version);
         }
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         gap.log = Some(Succession::default());

@@ -17,8 +17,8 @@ use crate::glimpse::{Glimpse, OBJECT_BYTES_MAX};
 use crate::node::Node;
 use crate::object_bytes::NICENESS;
 use crate::protocol::LeasedFile;
-use crate::superseded::hash_of;
 use crate::task::{Outcome, Reason, Task};
+use crate::versions::fingerprint::fingerprint;
 
 /// For all the jobs of a lane. Of an object that finds no room, only the mark of its text is kept.
 const KEPT_BYTES_MAX: usize = 128 << 20;
@@ -125,7 +125,7 @@ impl Teller {
         let is_news = |it: &Object| {
             outcomes.get(it.position) != Some(&Outcome::Done)
                 && (it.is_whole() || it.text.is_some())
-                && told.insert((it.task.source, hash_of(&it.task.key, &it.task.version)))
+                && told.insert((it.task.source, fingerprint(&it.task.key, &it.task.version)))
         };
         let all = std::mem::take(&mut *fetched.0.lock()).into_values().flat_map(BTreeMap::into_values);
         let objects = Vec::from_iter(all.filter(is_news));

@@ -26,7 +26,9 @@ use super::evidence::{
 };
 use super::lines::{Equality, Line, Survey, Surveyor, has_two_times, times_of};
 use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
-use super::presence::{Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable};
+use super::presence::{
+    Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable, was_deleted_after,
+};
 use super::record_sum::RecordSum;
 use super::samples::{Hunted, Samples};
 use super::subject::{Context, Seen, Subject, blocking, unavailable};
@@ -420,7 +422,8 @@ impl Comparison<'_> {
                 let went_before = !relation.is_namesake
                     && earlier.entry.facts.gone
                     && !earlier.entry.is_displaced()
-                    && !self.context.node.sightings.contain((&self.file.key, earlier.entry.file.id));
+                    && !self.context.node.sightings.contain((&self.file.key, earlier.entry.file.id))
+                    && !was_deleted_after(self.context, self.subject, earlier).await?;
                 let has_its_name = uncompressed(split(key).1) == uncompressed(split(&earlier.name).1);
                 if went_before
                     || (has_its_name && self.may_share_start(earlier) && self.holder_of(at).await?.is_some())

@@ -230,7 +230,7 @@ impl Plan {
             takes: self.givers.iter().filter_map(take).collect(),
             alerts: Vec::from_iter(self.lineage.batches.iter().copied()),
             clues: taken
-                .filter_map(|it| crate::superseded::clue_of(&it.entry))
+                .filter_map(|it| crate::versions::judged::clue_of(&it.entry))
                 .chain(self.clues.clone())
                 .collect(),
             absent: self.absent.clone(),

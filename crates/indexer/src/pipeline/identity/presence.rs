@@ -12,6 +12,7 @@ use crate::pipeline::fetch::origin::Origin;
 use crate::pipeline::local::folder::Stat;
 use crate::pipeline::local::old_logs::has_drafts_name;
 use crate::pipeline::text::marks::Marker;
+use crate::versions::kept::KeptVersions;
 
 /// How much of a changed file is compared.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -93,13 +94,37 @@ pub(super) async fn holder_of(
     }
     files.extend(named.filter(|file| has_its_key || is_its_inode(file)));
     for file in files.into_iter().filter(|file| file.key != subject.file.key) {
-        if file.version.same_content(&entry.file.version)
-            || has_text(context, subject, earlier, &file, proof).await?
-        {
+        if file.version.same_content(&entry.file.version) {
             return Ok(Some(file));
+        }
+        match has_text(context, subject, earlier, &file, proof).await? {
+            Some(false) => {}
+            // Only the version that was read is known to have it. So a copy of that is looked at again, until this one can be.
+            None if file.stat.is_none() => {
+                return Ok(Some(Seen::object(file.key, entry.file.version.clone())));
+            }
+            Some(true) | None => return Ok(Some(file)),
         }
     }
     Ok(None)
+}
+
+/// For a gone object with whose text the subject starts. Its bucket's delete marker tells whether the subject was there first.
+pub(super) async fn was_deleted_after(
+    context: &Context<'_>,
+    subject: &Subject<'_>,
+    earlier: &Earlier,
+) -> Result<bool, ReadError> {
+    let (written, read) = (&subject.file.version, &earlier.entry.file.version);
+    let may_be_moved = earlier.whole.is_some() && read.id.is_some() && !earlier.name.starts_with("../");
+    let Some(kept) = KeptVersions::of(context.node, &subject.source).filter(|_| may_be_moved) else {
+        return Ok(false);
+    };
+    match kept.history(&earlier.name, |it| it.id == read.id).await {
+        Ok(history) => Ok(history.was_deleted_after(written)),
+        Err(ReadError::Denied(_)) => Ok(false),
+        Err(error) => Err(error),
+    }
 }
 
 /// The names that its inode may have now.
@@ -113,24 +138,25 @@ async fn other_names(subject: &Subject<'_>, earlier: &Earlier) -> Result<Vec<Str
     Ok(names)
 }
 
+/// `None` if the file cannot be read.
 async fn has_text(
     context: &Context<'_>,
     subject: &Subject<'_>,
     earlier: &Earlier,
     file: &Seen,
     proof: Proof,
-) -> Result<bool, ReadError> {
+) -> Result<Option<bool>, ReadError> {
     match (earlier.stream(), earlier.checksums.clone()) {
         (Some(stream), _) => {
             let mark = stream.head.filter(|_| proof != Proof::WholeText).unwrap_or(stream.mark);
-            Ok(starts_with(context, subject, file, mark).await?.unwrap_or(true))
+            starts_with(context, subject, file, mark).await
         }
         (None, Some(checksums)) => {
             let read = subject.read_text(context.tools, file, |text| lengths_in(text, &[Some(checksums)]));
-            Ok(unless_unreadable(read.await)?.is_none_or(|lengths| lengths[0].is_some()))
+            Ok(unless_unreadable(read.await)?.map(|lengths| lengths[0].is_some()))
         }
         // Nothing tells, so a file that has not shrunk is believed to have grown.
-        (None, None) => Ok(file.version.size > earlier.entry.file.version.size),
+        (None, None) => Ok(Some(file.version.size > earlier.entry.file.version.size)),
     }
 }
 

@@ -765,9 +765,12 @@ impl Job {
 async fn compare_next_version(context: &Context<'_>, file: &mut Admitted) -> Result<Identity, ReadError> {
     let verdict = identity::compare(context, &file.subject(context.node)).await?;
     let continues_own = matches!(&verdict, Identity::Index(plan) if plan.continues_own);
-    let keeps_versions =
-        file.is_skipped_version() || file.replaces.as_ref().is_some_and(|it| it.file.version.id.is_some());
-    match keeps_versions && skipped_versions::go_back(context, file, continues_own, None).await? {
+    // Of any other object, the read tells whether its bucket keeps versions.
+    let is_never_fetched = file.item.file.version.size == 0 || matches!(verdict, Identity::Copy(..));
+    let may_have_versions = file.is_skipped_version()
+        || is_never_fetched
+        || file.replaces.as_ref().is_some_and(|it| it.file.version.id.is_some());
+    match may_have_versions && skipped_versions::go_back(context, file, continues_own, None).await? {
         true => identity::compare(context, &file.subject(context.node)).await,
         false => Ok(verdict),
     }

@@ -1,7 +1,7 @@
 //! What the ledger is to say of a file once it has been read, has failed, or has turned out to be a copy.
 
 use spoor_catalog::{
-    FileEntry, FileFacts, FileOutcome, KnownBy, Original, PublishedFile, Stream, Succession,
+    Clue, FileEntry, FileFacts, FileOutcome, KnownBy, Original, PublishedFile, Stream, Succession,
 };
 use spoor_model::{FIRST_ASIDE, FileRef, ObjectId, Reading, TimeRange};
 use spoor_records::FileSummary;
@@ -126,8 +126,14 @@ fn cut_short(summary: &FileSummary) -> Option<String> {
     summary.unreadable.clone().or_else(|| broken_end(summary))
 }
 
-fn published(admitted: &Admitted, outcome: FileOutcome, succession: Succession) -> PublishedFile {
+fn published(admitted: &Admitted, outcome: FileOutcome, mut succession: Succession) -> PublishedFile {
     let Admitted { item, replaces, plan, .. } = admitted;
+    if outcome.failure().is_none() {
+        let key = &item.file.key;
+        let clues =
+            admitted.outgrown.iter().flat_map(|it| [Some(Clue::of_bytes(key, it)), Clue::of_upload(key, it)]);
+        succession.clues.extend(clues.flatten().map(Clue::unguarded));
+    }
     let same_bytes = replaces
         .as_ref()
         .or(plan.continued())

@@ -56,6 +56,13 @@ pub(crate) struct FirstLook {
     pub may_be_spliced: bool,
 }
 
+impl FirstLook {
+    /// Whether the text that was listed had left when its file was to be opened.
+    pub fn came_too_late(&self) -> bool {
+        self.is_missing && self.start.is_some()
+    }
+}
+
 impl Sighted {
     /// A guess at how much of it is unread.
     pub fn new_bytes(&self) -> u64 {
@@ -75,7 +82,6 @@ impl Sighted {
         let look = open(&root.join(&self.key)).and_then(|file| self.look_into(&file, allowance, old_end));
         match look {
             Ok(look) => look,
-            // What it had came and went between two looks.
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 FirstLook { start: Some(Marker::default().mark()), is_missing: true, ..FirstLook::default() }
             }
@@ -85,7 +91,7 @@ impl Sighted {
 
     fn look_into(&self, file: &File, allowance: &mut u64, old_end: Option<u64>) -> io::Result<FirstLook> {
         let Stat { version: now, born, .. } = Stat::of(&file.metadata()?)?;
-        if now.etag.inode() != self.version.etag.inode() {
+        if now.etag.inode() != self.version.etag.inode() || now.size < self.version.size {
             return Err(ErrorKind::NotFound.into());
         }
         let (mut stored_head, mut start) = (Vec::new(), Marker::default());

@@ -1,15 +1,15 @@
 //! An object may be overwritten or deleted before it is read. If its bucket has kept those versions, each is indexed in turn, as
 //! if it had been found in time.
 
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{CatalogError, FileEntry, FileFailure, FileOutcome, Ledger};
-use spoor_model::{FileVersion, Timestamp, VersionId};
-use spoor_store::{OldVersion, ReadError, Reader, Versions, object_path};
+use spoor_catalog::{Command, FileEntry, FileFacts, FileFailure, FileOutcome, PublishedFile};
+use spoor_model::{FileRef, FileVersion, VersionId};
+use spoor_store::{KeyHistory, OldVersion, ReadError, Reader, object_path};
 
-use crate::kept_versions::{KeptVersions, had_its_turn, is_same_upload};
 use crate::node::Node;
 use crate::object_bytes::Object;
 use crate::pipeline::admit::{Admitted, Turn, admit};
@@ -18,11 +18,16 @@ use crate::pipeline::identity::{Context, has_two_times};
 use crate::pipeline::index::crew::FileResult;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason, Task};
+use crate::versions::fingerprint::displaced_gap;
+use crate::versions::kept::KeptVersions;
+use crate::versions::owed::Judged;
 
 /// One turn passes over no more, so that each ends soon and commits a version.
 const VERSIONS_COMPARED: u64 = 64;
 const BYTES_COMPARED: u64 = 256 << 20;
 const COMPARISONS_AT_ONCE: usize = 4;
+/// A denial may be that of a credential which is being renewed.
+const DENIALS_UNTIL_GAP: usize = 3;
 
 fn unavailable(error: impl ToString) -> ReadError {
     ReadError::Unavailable(error.to_string())
@@ -53,65 +58,103 @@ pub(crate) async fn go_back(
     let unless_unproved = if file.is_skipped_version() { Err(ReadError::Changed) } else { Ok(false) };
     let Some(kept) = KeptVersions::of(node, &source) else { return unless_unproved };
     give_turn(file, &current, false);
-    let known = last_known(context.ledger, file).await.map_err(unavailable)?;
-    let retained_from = context.ledger.snapshot().source(source.id).map(|it| it.retained_from);
-    let since = match &known {
-        Some(known) if known.id.is_some() => Some(known.modified),
-        _ if file.item.historical => None,
-        _ => kept.since.and(kept.since.max(retained_from).max(known.as_ref().map(|it| it.modified))),
-    };
-    let is_too_early = |it: &FileVersion| since.is_none_or(|since| it.modified.seconds() < since.seconds());
-    if is_too_early(&current) && !file.is_skipped_version() {
+    let is_skipped = file.is_skipped_version();
+    if !is_skipped && kept.owed_from.is_some_and(|from| current.modified < from) {
         return Ok(false);
     }
-    let is_known = |it: &FileVersion| {
-        // The known one may have expired.
-        known.as_ref().is_some_and(|known| is_same_upload(known, it))
-            || (is_too_early(it) && it.id != current.id)
+    let mut judged = Judged::of(context.ledger, &kept, key).await.map_err(unavailable)?;
+    let listed = match is_skipped {
+        true => kept.open_history(&judged).await,
+        false => kept.history(key, |it| judged.has_passed(it) || it.modified < judged.owed_from).await,
     };
-    let Versions { newest_first, last_deleted, .. } = match kept.after((node, &source), key, is_known).await {
-        Err(ReadError::Denied(cause)) => {
-            // Most new keys have had no other version.
-            if known.is_some() && read.is_none() {
-                tracing::warn!(
-                    source.name,
-                    key,
-                    cause,
-                    "versions that were overwritten unread are not found"
-                );
-            }
-            return unless_unproved;
-        }
+    let history = match listed {
+        // They stay owed, and discovery finds them once they can be listed.
+        Err(ReadError::Denied(_)) => return unless_unproved,
         listed => listed?,
     };
     let is_current =
         |it: &FileVersion| it.same_content(&current) && (current.id.is_none() || it.id == current.id);
-    let Some(at) = newest_first.iter().position(is_current) else { return unless_unproved };
-    let was_deleted = |it: &FileVersion| last_deleted >= Some(it.modified);
-    let (current, is_skipped) = (&newest_first[at], file.is_skipped_version());
-    give_turn(file, current, is_skipped && was_deleted(current));
-    let says_more = |it: &&FileVersion| {
-        it.size > 0 && !it.same_content(current) && known.as_ref().is_none_or(|known| !it.same_content(known))
-    };
-    let owed = Vec::from_iter(newest_first[at..].iter().rev().filter(says_more).cloned());
-    let outgrown =
-        if continues_own { count_outgrown((context.node, &logs, key), &owed, current).await? } else { 0 };
-    for version in &owed[outgrown..] {
-        if let Some(old) = OldVersion::of(&logs, object_path(key), version)
-            && old.can_be_read().await?
-            && make_new(context, file, version).await?
-        {
-            file.origin = Origin::Skipped(logs);
-            give_turn(file, version, was_deleted(version));
-            return Ok(true);
+    let Some(at) = history.newest_first.iter().position(is_current) else { return unless_unproved };
+    let current = &history.newest_first[at];
+    judged.learn(context.ledger, source.id, &history.newest_first).await.map_err(unavailable)?;
+    let mut owed = judged.owed(&history.newest_first, at);
+    if owed.pop_if(|it| it.same_content(current)).is_none() && is_skipped {
+        return unless_unproved;
+    }
+    give_turn(file, current, is_skipped && history.was_deleted_after(current));
+    let may_have_grown = continues_own || judged.last.is_none();
+    let outgrown = if may_have_grown { count_outgrown((node, &logs, key), &owed, current).await? } else { 0 };
+    owed.extend(is_skipped.then(|| current.clone()));
+    let (next, refused) = first_readable(&logs, key, &owed[outgrown..]).await?;
+    record_gaps(context, file, refused.iter().filter(|it| !judged.is_gap(it)), &history).await?;
+    let goes_back = next.is_some_and(|it| it != current);
+    if (is_skipped && next.is_none())
+        || (goes_back && !make_new(context, file, next.unwrap_or(current)).await?)
+    {
+        return unless_unproved;
+    }
+    // They are the start of the very next version only.
+    file.outgrown = if refused.is_empty() { owed[..outgrown].to_vec() } else { Vec::new() };
+    let Some(next) = next.filter(|_| goes_back) else { return Ok(false) };
+    file.origin = Origin::Skipped(logs);
+    give_turn(file, next, history.was_deleted_after(next));
+    Ok(true)
+}
+
+/// With those before it that the bucket keeps and will not give.
+async fn first_readable<'v>(
+    logs: &Reader,
+    key: &str,
+    versions: &'v [FileVersion],
+) -> Result<(Option<&'v FileVersion>, Vec<FileVersion>), ReadError> {
+    let (mut refused, mut denials) = (Vec::new(), 0);
+    for version in versions {
+        let Some(old) = OldVersion::of(logs, object_path(key), version) else { continue };
+        loop {
+            match old.range(0..1).await {
+                Ok(_) => return Ok((Some(version), refused)),
+                Err(ReadError::Denied(_)) if denials < DENIALS_UNTIL_GAP => denials += 1,
+                Err(error @ ReadError::Unavailable(_)) => return Err(error),
+                Err(_) => break refused.push(version.clone()),
+            }
         }
     }
-    Ok(false)
+    Ok((None, refused))
+}
+
+/// A version that was listed and cannot be read is a failed file. It stays owed, so discovery tries it again.
+async fn record_gaps(
+    context: &Context<'_>,
+    file: &Admitted,
+    versions: impl Iterator<Item = &FileVersion>,
+    history: &KeyHistory,
+) -> Result<(), ReadError> {
+    let FileRef { source, ref key, .. } = *file.item.file;
+    let gap = |version: &FileVersion| {
+        let (id, key) = displaced_gap(source, key, version);
+        let outcome = FileOutcome::Failed(match history.is_deleted && *version == history.newest_first[0] {
+            true => FileFailure::DeletedUnread,
+            false => FileFailure::OverwrittenUnread,
+        });
+        let facts = FileFacts { reading: file.item.reading, ..FileFacts::default() };
+        let (file, log) = (FileRef { id, source, key, version: version.clone() }, Some(Default::default()));
+        (id, PublishedFile { file, replaces: None, outcome, facts, alerts: Vec::new(), log })
+    };
+    let files = Vec::from_iter(BTreeMap::from_iter(versions.map(gap)).into_values());
+    if files.is_empty() {
+        return Ok(());
+    }
+    tracing::warn!(source = file.item.source.name, key, "versions that its bucket keeps cannot be read");
+    let publish = Command::Publish { files, segments: Vec::new(), alerts: Vec::new() };
+    context.node.catalog.commit(publish).await.map(drop).map_err(unavailable)
 }
 
 fn give_turn(file: &mut Admitted, version: &FileVersion, was_deleted: bool) {
     file.turn = Turn::HasCome { was_deleted };
-    let own = Arc::make_mut(&mut Arc::make_mut(&mut file.item).file);
+    let is_history = file.is_skipped_version() && version.written_by() < file.item.source.added_at;
+    let item = Arc::make_mut(&mut file.item);
+    item.historical |= is_history;
+    let own = Arc::make_mut(&mut item.file);
     if own.version.same_content(version) {
         own.version.id.clone_from(&version.id);
     } else {
@@ -160,18 +203,6 @@ async fn make_new(
         Err(Outcome::Stale) => Ok(false),
         Err(_) => Err(unavailable("a version that was skipped cannot be read yet")),
     }
-}
-
-/// The last version of its key that has had its turn, here or in the source that had the key before.
-async fn last_known(ledger: &Ledger, file: &Admitted) -> Result<Option<FileVersion>, CatalogError> {
-    let (source, key) = (file.item.source.id, &file.item.file.key);
-    let entries = match &file.replaces {
-        Some(own) if had_its_turn(own) => vec![own.clone()],
-        Some(_) => ledger.displaced(source, key).await?,
-        None => file.plan.sources().filter(|it| it.file.source != source).cloned().collect(),
-    };
-    let order = |it: &FileEntry| -> (Timestamp, _) { (it.file.version.modified, it.facts.generation) };
-    Ok(entries.into_iter().filter(had_its_turn).max_by_key(order).map(|it| it.file.version))
 }
 
 /// A bucket renames, compresses and joins objects by writing another and deleting them. Gives what to record in place of a

@@ -14,8 +14,8 @@ use tokio::time::{Instant, timeout};
 use crate::Error;
 use crate::discovery::{Order, order};
 use crate::node::Node;
-use crate::old_versions::{OldVersions, VersionState};
 use crate::task::{Reason, Task};
+use crate::versions::states::{OldVersions, VersionState};
 
 const ENTRIES_PER_STEP: usize = 1_000;
 const REQUESTS_AT_ONCE: usize = 32;
