@@ -7,9 +7,9 @@ use spoor_catalog::{FIFTH, SIXTH};
 use spoor_model::{CopyPolicy, LineEnd, ReadSettings, SourceSettings};
 
 use crate::cluster::{Cluster, LOGS};
-use crate::format_5::{in_format, replace_node};
+use crate::format_5::in_format;
 use crate::shown::shown;
-use crate::surveys::skip_last_pass;
+use crate::surveys::{skip_last_pass, upgrade};
 
 fn copying(read: ReadSettings) -> SourceSettings {
     SourceSettings { read: ReadSettings { copy: CopyPolicy::Always, ..read }, ..Default::default() }
@@ -45,8 +45,7 @@ async fn an_export_that_slides_before_the_upgrade_has_read_it_shows_and_pages_no
     begin(&cluster, returns, Default::default()).await;
     assert_eq!(cluster.ledger().await["export"], Ok(5));
     skip_last_pass(&cluster).await;
-    replace_node(&mut cluster).await;
-    cluster.settle().await;
+    upgrade(&mut cluster).await;
     assert_slides(&cluster, returns, 3).await;
 }
 
@@ -91,8 +90,7 @@ async fn pieces_that_have_alerted_or_left_their_file_are_joined_with_no_second_a
     cluster.put("export", String::from_iter((2..7).map(pieces))).await;
     cluster.settle().await;
     let before = cluster.alerts().await;
-    replace_node(&mut cluster).await;
-    cluster.settle().await;
+    upgrade(&mut cluster).await;
     let lines = shown(&cluster, Path::new("")).await.lines;
     assert!(lines.len() == 7 && lines.iter().all(|it| it.1.contains(" goes on ")), "{lines:?}");
     assert_eq!((before.len(), cluster.alerts().await), (7, before));
@@ -104,8 +102,7 @@ async fn batches_that_had_left_their_file_are_opened_too() {
     begin(&cluster, batch, Default::default()).await;
     cluster.put("export", String::from_iter((2..7).map(batch))).await;
     cluster.settle().await;
-    replace_node(&mut cluster).await;
-    cluster.settle().await;
+    upgrade(&mut cluster).await;
     let lines = shown(&cluster, Path::new("")).await.lines;
     assert!(lines.len() == 21 && lines.iter().all(|it| !it.1.contains("logRecords")), "{lines:?}");
 }

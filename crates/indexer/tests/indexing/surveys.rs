@@ -182,7 +182,7 @@ async fn contents(cluster: &Cluster) -> BTreeMap<String, BTreeSet<String>> {
     all
 }
 
-async fn upgrade(cluster: &mut Cluster) {
+pub(crate) async fn upgrade(cluster: &mut Cluster) {
     replace_node(cluster).await;
     eventually(async || cluster.node().catalog.format() == SEVENTH).await;
     cluster.settle().await;
@@ -320,6 +320,7 @@ async fn files_of_format_5_end_as_fresh_ones_whether_or_not_format_6_had_ended_i
         cluster.put("later", format!("{TIME} up\n")).await;
         cluster.settle().await;
         replace_node_with(&mut cluster, 1, SEVENTH).await;
+        eventually(async || cluster.node().catalog.format() == SEVENTH).await;
         cluster.settle().await;
         let reindexing = state(&cluster).reindexing;
         assert_eq!(
