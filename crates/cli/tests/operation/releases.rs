@@ -1,7 +1,10 @@
-//! The indexes and backups of formats 4 and 5 open whole, and go on as if their own release still ran.
+//! The indexes and backups of formats 4 to 6 open whole, and go on as if their own release still ran.
 //!
 //! Each folder of `releases/` is a bucket with an index, its backup and its logs, as a release wrote them: 0.4.0-dev is
-//! 51c1bb43, and 0.4.0 is e9a27f22. Never change one. `SPOOR_WRITE_WITH=PROGRAM` writes one that is missing.
+//! 51c1bb43, 0.4.0 is e9a27f22, and 0.5.0 is bd9b45af. Never change one. `SPOOR_WRITE_WITH=PROGRAM` writes one that is
+//! missing.
+
+mod at_work;
 
 use std::collections::BTreeSet;
 use std::io::Write;
@@ -44,6 +47,8 @@ const OF_FORMAT_4: Release =
     Release { name: "0.4.0-dev", local: "/tmp/spoor-format-4", receiver: "127.83.80.4:17878" };
 const OF_FORMAT_5: Release =
     Release { name: "0.4.0", local: "/tmp/spoor-format-5", receiver: "127.83.80.5:17878" };
+const OF_FORMAT_6: Release =
+    Release { name: "0.5.0", local: "/tmp/spoor-format-6", receiver: "127.83.80.6:19878" };
 
 fn log(words: &str, seconds: Range<u32>) -> String {
     seconds.map(|second| line(second, &format!("{words} n={second}"))).collect()
@@ -204,19 +209,24 @@ impl Release {
         let are_kept = || async { Ok((ids_of_stand_ins(&site, &admin).await == ids).then_some(())) };
         wait_for("the IDs of the old alerts to be kept apart from them", PATIENCE, are_kept).await.unwrap();
         // A restore indexes the object anew, which gives it prints.
-        assert_first_overwrite(&site, &admin, is_restored || self.name == OF_FORMAT_5.name).await;
+        let has_prints = is_restored || self.name != OF_FORMAT_4.name;
+        // The upgrade from format 6 leaves the object unread, so the lines that it keeps are judged again when it changes.
+        let historical = if self.name == OF_FORMAT_6.name { 8 } else { 0 };
+        assert_first_overwrite(&site, &admin, has_prints, historical).await;
     }
 }
 
 /// Without prints nothing shows which lines an export has kept, so a newer rule pages for them too.
-async fn assert_first_overwrite(site: &Site, admin: &Client, has_prints: bool) {
+async fn assert_first_overwrite(site: &Site, admin: &Client, has_prints: bool, historical: usize) {
     let rule = json!({ "files": [{ "name": "later.yml", "text": "id: later\nquery: exported\n" }] });
     admin.post("rules", &rule).await.unwrap();
     site.put("app/export", log("exported", 102..112)).await;
     admin.get("status?wait=true").await.unwrap();
     let answer = admin.search_with(&json!({ "query": "exported", "sources": ["app"] })).await.unwrap();
     assert_eq!((&*answer.summary.status, answer.lines.len()), ("partial", 10));
-    assert_eq!(admin.get("alerts?rule=later").await.unwrap().len(), if has_prints { 2 } else { 10 });
+    let alerts = admin.get("alerts?rule=later").await.unwrap();
+    let live = alerts.iter().filter(|it| it["historical"] == false).count();
+    assert_eq!((live, alerts.len() - live), (if has_prints { 2 } else { 10 }, historical));
 }
 
 /// While all the alerts' objects are missing.
@@ -305,6 +315,16 @@ async fn an_index_of_format_5_opens_whole() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_of_format_5_restores_whole() {
     OF_FORMAT_5.check(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_of_format_6_opens_whole() {
+    OF_FORMAT_6.check(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_format_6_restores_whole() {
+    OF_FORMAT_6.check(true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

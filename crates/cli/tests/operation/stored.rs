@@ -31,8 +31,15 @@ pub struct Site {
 
 impl Site {
     pub async fn new() -> Self {
+        Self::at(jiff::Timestamp::now()).await
+    }
+
+    /// The store's clock goes on from this time.
+    pub async fn at(time: jiff::Timestamp) -> Self {
         let scratch = tempfile::tempdir().unwrap();
-        Self { server: Server::start(Args::local(scratch.path().join("store"))).await.unwrap(), scratch }
+        let clock_ahead = time.duration_since(jiff::Timestamp::now()).as_secs();
+        let args = Args { clock_ahead, ..Args::local(scratch.path().join("store")) };
+        Self { server: Server::start(args).await.unwrap(), scratch }
     }
 
     pub fn bucket(&self) -> Store {
@@ -69,12 +76,16 @@ impl Site {
 
     pub async fn load(folder: &Path) -> Self {
         let site = Self::new().await;
+        site.put_all(folder).await;
+        site
+    }
+
+    pub async fn put_all(&self, folder: &Path) {
         for file in walkdir::WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.path().is_file())
         {
             let key = file.path().strip_prefix(folder).unwrap().to_str().unwrap();
-            site.put(key, std::fs::read(file.path()).unwrap()).await;
+            self.put(key, std::fs::read(file.path()).unwrap()).await;
         }
-        site
     }
 
     /// Without the logs under `copied/`, which only the index then has.
