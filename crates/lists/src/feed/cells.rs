@@ -38,18 +38,22 @@ impl Use {
             _ if title.starts_with("meta.") => Self::AddressesAndHashes,
             Role::Listed => Self::Indicators,
             Role::File => Self::FileNames,
-            Role::Other if !is_beside || words_of(title).any(|it| Role::of(it) == Role::Listed) => {
-                Self::ByShape
-            }
+            Role::Other if !is_beside || names_a_kind(title) => Self::ByShape,
             _ => Self::AddressesAndHashes,
         }
     }
 }
 
-/// Those of `c2_domain` and of `c2Domain`.
-fn words_of(title: &str) -> impl Iterator<Item = &str> {
-    let last_capital = title.rfind(char::is_uppercase).map(|at| &title[at..]);
-    title.split(|c: char| !c.is_alphanumeric()).chain(last_capital)
+/// Whether one of its words is a title of indicators, as in `c2_domain`, `DomainName` and `DNSDomain`.
+pub(super) fn names_a_kind(title: &str) -> bool {
+    let is_kind = |word: &str| Role::of(word) == Role::Listed;
+    let has_kind = |word: &str| {
+        let by_capitals =
+            word.as_bytes().chunk_by(|it, next| it.is_ascii_uppercase() || !next.is_ascii_uppercase());
+        by_capitals.flat_map(str::from_utf8).any(is_kind)
+    };
+    title.split(|c: char| !c.is_alphanumeric()).any(|word| is_kind(word) || has_kind(word))
+        || title.rfind(char::is_uppercase).is_some_and(|at| is_kind(&title[at..]))
 }
 
 pub(super) struct Cell<'a> {

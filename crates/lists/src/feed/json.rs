@@ -10,6 +10,7 @@ use super::documents::{MOST_DEPTH, elements, members, row_of, scalar};
 use super::piece::{Context, Piece};
 use super::table::add_networks;
 use super::value::{parse, shaped};
+use super::versions::TELLING_KEYS;
 use super::{misp, stix};
 
 const MOST_TITLES: usize = 1000;
@@ -161,6 +162,7 @@ impl Place {
     fn read_object(&self, piece: &mut Piece, text: &str, context: &Context<'_>) {
         let (first, has_chosen, mut values) =
             (piece.entries.len(), !context.options.columns.is_empty(), Vec::new());
+        let mut has_empty_list = false;
         for (key, value) in members(text) {
             if !context.charge(piece) {
                 return;
@@ -183,13 +185,25 @@ impl Place {
             }
             match scalar(value.get()) {
                 Some(text) => values.push((key, place, text, value.get().starts_with('"'))),
-                None => place.read(piece, value.get(), context),
+                None => {
+                    has_empty_list |= context.is_one_document
+                        && self.depth == 0
+                        && value.get().starts_with('[')
+                        && (place.is_list || key == "objects")
+                        && elements(value.get()).next().is_none();
+                    place.read(piece, value.get(), context)
+                }
             }
         }
         let has_nested_keys = piece.entries[first..].iter().any(|it| it.is_key);
         let has_listed = has_nested_keys
             || values.iter().any(|(_, place, _, is_text)| place.role == Role::Listed && *is_text);
+        // An answer with nothing new, such as `{"more":false}` or `{"count":0,"results":[]}`, is no row.
+        let is_envelope = values.first().is_some_and(|(_, _, text, is_text)| {
+            !is_text && (has_empty_list || self.depth == 0 && text.parse::<bool>().is_ok())
+        });
         let is_keyed_by_first = self.is_list
+            && !is_envelope
             && !has_chosen
             && !has_listed
             && piece.entries[first..].iter().all(|it| it.row.is_empty());
@@ -206,6 +220,9 @@ impl Place {
             Cell { title: key, text, usage, is_key }
         });
         add_cells(piece, cells, is_untitled);
+        if values.iter().any(|(key, ..)| TELLING_KEYS.contains(&&**key)) {
+            stix::heed_standing_of_row(piece, first, &row_of(text), context);
+        }
         piece.end_object(first, || row_of(text));
     }
 }

@@ -233,16 +233,20 @@ impl Layout {
         let has_telling = first.iter().any(|it| is_telling(it, options));
         // A host's name, or a field's, above more names.
         let is_name = |cell: &str| !is_field_name(cell) && (starts_with_a_value(cell) || is_file_name(cell));
-        let name = self
-            .above_values(0)
-            .find(|(title, cell)| !has_telling && is_name(title) && cell.is_none_or(is_name));
-        let is_sure_name = name.is_some_and(|(it, _)| has_usual_ending(it) || is_file_name(it));
+        let shows_header = self.shows_header(0, options);
+        // A known title above no indicator may be the kind of the name beside it, as in `domain,evil.example`.
+        let name = self.above_values(0).find(|(title, cell)| match has_telling {
+            true => !shows_header && is_name(title) && cell.map_or(has_usual_ending(title), is_name),
+            false => is_name(title) && cell.is_none_or(is_name),
+        });
+        let is_sure_name =
+            name.is_some_and(|(it, _)| has_telling || has_usual_ending(it) || is_file_name(it));
         let is_numbers = first.iter().all(|it| it.parse::<f64>().is_ok()) || self.is_numbers_throughout();
         if self.has_values(0) || is_sure_name && !differs || is_numbers {
             return None;
         }
-        let is_evident = self.shows_header(0, options)
-            || name.is_none() && first.len() > 1 && (has_telling || differs && self.is_even());
+        let is_evident =
+            shows_header || name.is_none() && first.len() > 1 && (has_telling || differs && self.is_even());
         let may_be_row =
             name.is_some() && (is_sure_name || !differs) || self.sample.len() == 1 && !is_evident;
         let doubt = match self.has_gaps(0) && !first.iter().any(|it| is_chosen(it, options)) {

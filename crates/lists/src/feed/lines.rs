@@ -3,6 +3,7 @@
 use spoor_query::shapes::{SINKS, is_file_name, is_only_layout, is_verbatim, ranges_in, tidy};
 use spoor_query::text::{Network, parse_address};
 
+use super::cells::names_a_kind;
 use super::piece::Piece;
 use super::stix;
 use super::value::{DELIMITERS, Run, parse, shaped};
@@ -68,7 +69,9 @@ fn add_entry(piece: &mut Piece, line: &str) {
     }
     let Some(run) = Run::first_in(listed) else { return add_text(piece, listed) };
     // A number, a date, a label or another cell may come first.
+    let label = run.before.trim_end_matches([' ', '-']);
     if run.before.contains(char::is_alphabetic)
+        && (label.contains(' ') || !names_a_kind(label))
         && !run.before.trim_end_matches([' ', '"']).ends_with([',', ';', '|', '\t', ':'])
     {
         return piece.reject(

@@ -33,6 +33,7 @@ use self::records::Records;
 pub use self::records::is_guarded_in_csv;
 use self::table::Table;
 use self::text::Text;
+use self::versions::TELLING_KEYS;
 pub(crate) use self::versions::{Version, Versions};
 use crate::error::{ListsError, Result};
 use crate::limits::Limits;
@@ -78,6 +79,8 @@ pub(crate) struct Reader<R> {
     text: Text<R>,
     options: FeedOptions,
     kind: Kind,
+    /// Whether its statements may have versions, and expire or be withdrawn one by one.
+    pub has_objects: bool,
     /// How much of the first batch stands above the first statement.
     start: usize,
     /// Whether keys are indicators where no title says which cells are. The first batch settles it.
@@ -105,11 +108,19 @@ impl<R: BufRead + Seek> Reader<R> {
     pub fn open(file: R, options: FeedOptions, batch_bytes: u64) -> Result<Self> {
         let text = Text::open(file, batch_bytes as usize)?;
         let (versions, warnings) = Default::default();
-        let mut reader =
-            Self { text, options, kind: Kind::Lines, start: 0, takes_keys: None, versions, warnings };
+        let mut reader = Self {
+            text,
+            options,
+            kind: Kind::Lines,
+            has_objects: false,
+            start: 0,
+            takes_keys: None,
+            versions,
+            warnings,
+        };
         reader.settle()?;
         reader.text.consume(reader.start);
-        if reader.has_objects() {
+        if reader.has_objects {
             // A later version of an object may stand anywhere in the file.
             let mut versions = Versions::default();
             while let Some(pieces) = reader.read_batch(true)? {
@@ -137,11 +148,14 @@ impl<R: BufRead + Seek> Reader<R> {
             let documents = Documents::next_in(&mut self.text)?;
             let first = documents.each(self.text.unread()).next().map_or("", |(_, it)| it);
             let dialect = Dialect::of(first, &self.options.columns);
+            self.has_objects = dialect != Dialect::Plain
+                || TELLING_KEYS.iter().any(|key| self.text.unread().contains(&format!("\"{key}\"")));
             (self.kind, self.start) = (Kind::Json(dialect), start);
             return self.text.rewind();
         }
         if let Some(layout) = Layout::of(self.text.unread(), &self.options) {
             let table = Table::new(&layout, &self.options.columns);
+            self.has_objects = table.may_have_objects;
             (self.start, self.warnings) = (layout.start, layout.warnings);
             self.kind = Kind::Table(Box::new((Records::new(layout.delimiter), table)));
         }
@@ -157,11 +171,6 @@ impl<R: BufRead + Seek> Reader<R> {
             Kind::Json(Dialect::Stix) => "stix",
             Kind::Json(Dialect::Misp) => "misp",
         }
-    }
-
-    /// Whether its statements have versions, and may expire or be withdrawn one by one.
-    pub fn has_objects(&self) -> bool {
-        matches!(self.kind_name(), "stix" | "misp")
     }
 
     /// Its encoding is known once all has been read.
@@ -222,7 +231,7 @@ impl<R: BufRead + Seek> Reader<R> {
             return Ok(None);
         }
         let (text, versions) = (&mut self.text, (!only_versions).then_some(&self.versions));
-        let context = piece::Context::new(&self.options, versions, text.unread().len());
+        let mut context = piece::Context::new(&self.options, versions, text.unread().len());
         let (pieces, length) = match &mut self.kind {
             Kind::Lines => {
                 let lines = Vec::from_iter(
@@ -239,6 +248,7 @@ impl<R: BufRead + Seek> Reader<R> {
                 let documents = Documents::next_in(text)?;
                 context.make_room_for(documents.length);
                 let each = Vec::from_iter(documents.each(text.unread()));
+                context.is_one_document = self.takes_keys.is_none() && each.len() == 1 && text.is_all_read();
                 (in_pieces(&each, &context, |piece, it| dialect.read(piece, it, &context)), documents.length)
             }
         };

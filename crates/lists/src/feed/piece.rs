@@ -30,13 +30,15 @@ pub(super) struct Context<'a> {
     pub options: &'a FeedOptions,
     /// None while they are being collected, when no entries are wanted.
     pub versions: Option<&'a Versions>,
+    /// The whole file is one document of JSON, which is then more likely an answer than a row.
+    pub is_one_document: bool,
     /// How many more bytes the entries may take.
     room: AtomicIsize,
 }
 
 impl<'a> Context<'a> {
     pub fn new(options: &'a FeedOptions, versions: Option<&'a Versions>, text_bytes: usize) -> Self {
-        let context = Self { options, versions, room: 0.into() };
+        let context = Self { options, versions, is_one_document: false, room: 0.into() };
         context.make_room_for(text_bytes);
         context
     }
@@ -169,6 +171,7 @@ impl Piece {
     pub(super) fn limit(&mut self, first: usize, valid_until: Option<Timestamp>, now: Timestamp) {
         if valid_until.is_some_and(|until| until <= now) {
             self.withdrawn += self.entries.drain(first..).count() as u64;
+            self.untitled_keys.retain(|&at| at < first);
         }
         self.entries[first..].iter_mut().for_each(|entry| entry.valid_until = valid_until);
     }

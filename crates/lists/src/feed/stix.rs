@@ -22,6 +22,9 @@ struct Object {
     name: Option<Value>,
     key: Option<Value>,
     hashes: Option<Map<String, Value>>,
+    /// Observed data of STIX 2.0 holds its observables.
+    #[serde(default)]
+    objects: Value,
 }
 
 /// Takes a bundle, an envelope of TAXII, an array or one object.
@@ -59,8 +62,42 @@ fn read_object(piece: &mut Piece, text: &str, context: &Context<'_>) {
             object.value.iter().filter_map(Value::as_str).for_each(|it| piece.pass_over(&object.kind, it))
         }
     }
-    let valid_until = match object.valid_until.as_deref().map(str::parse) {
-        _ if !stands => Some(Timestamp::MIN),
+    heed_standing(piece, first, version, object.valid_until.as_deref(), context);
+    piece.end_object(first, || row_of(text));
+}
+
+/// A row of a table or of plain JSON may be an indicator of STIX or an attribute of MISP too, as where an API wraps them.
+pub(super) fn heed_standing_of_row(
+    piece: &mut Piece,
+    first: usize,
+    row: &Map<String, Value>,
+    context: &Context<'_>,
+) {
+    let text = |key| row.get(key).and_then(Value::as_str);
+    let is_stix = text("pattern").is_some_and(|it| stix(it.trim()).is_some());
+    if is_stix || row.contains_key("to_ids") {
+        let version = Version::of(&Value::from(row.clone()).to_string());
+        heed_standing(
+            piece,
+            first,
+            version,
+            text("valid_until").filter(|it| is_stix && !it.is_empty()),
+            context,
+        );
+    }
+}
+
+/// Gives the object's entries their end, or takes them back.
+fn heed_standing(
+    piece: &mut Piece,
+    first: usize,
+    version: Option<Version>,
+    valid_until: Option<&str>,
+    context: &Context<'_>,
+) {
+    let Some(versions) = context.versions else { return piece.versions.extend(version) };
+    let valid_until = match valid_until.map(str::parse) {
+        _ if version.is_some_and(|it| !versions.stands(&it)) => Some(Timestamp::MIN),
         Some(Err(_)) => {
             let warning = || {
                 format!(
@@ -77,7 +114,6 @@ fn read_object(piece: &mut Piece, text: &str, context: &Context<'_>) {
     if piece.entries.len() == first && version.is_some_and(|it| versions.is_latest(&it)) {
         piece.keep_withdrawal();
     }
-    piece.end_object(first, || row_of(text));
 }
 
 fn add_observable(piece: &mut Piece, object: &Object) {
@@ -92,6 +128,8 @@ fn add_observable(piece: &mut Piece, object: &Object) {
         _ => &object.value,
     };
     hashes.into_iter().chain(name).filter_map(Value::as_str).for_each(|it| piece.add(parse(it), true));
+    let observed = object.objects.as_object().into_iter().flat_map(Map::values);
+    observed.flat_map(Object::deserialize).for_each(|it| add_observable(piece, &it));
 }
 
 /// Each value of the pattern is an indicator and a key. False if the text is none.

@@ -9,7 +9,8 @@ use super::cells::{Cell, Use, add_cells};
 use super::layout::Layout;
 use super::piece::{Context, Piece};
 use super::records::Record;
-use super::{lines, misp};
+use super::versions::TELLING_KEYS;
+use super::{lines, misp, stix};
 
 pub(super) struct Table {
     /// As the header has them. Empty if there is none.
@@ -24,6 +25,8 @@ pub(super) struct Table {
     range: Option<[usize; 2]>,
     /// Each row is an attribute.
     pub is_misp: bool,
+    /// A row may be an attribute, or an indicator of STIX.
+    pub may_have_objects: bool,
 }
 
 struct Column {
@@ -80,6 +83,7 @@ impl Table {
             has_chosen: !chosen.is_empty(),
             is_untitled: chosen.is_empty() && !has_listed && !has_role(Role::File),
             is_misp: has_title("to_ids") && has_title("value") && chosen.iter().all(|it| it == "value"),
+            may_have_objects: TELLING_KEYS.into_iter().any(has_title),
         }
     }
 
@@ -136,6 +140,9 @@ impl Table {
         add_cells(piece, rest.map(cell), self.is_untitled);
         if range.is_none() {
             self.add_neighbours(piece, cells);
+        }
+        if self.may_have_objects {
+            stix::heed_standing_of_row(piece, first, &self.members(cells), context);
         }
         match self.titles.is_empty() && !self.has_chosen && self.range.is_none() {
             true => piece.end_line(first, &line()),

@@ -9,6 +9,9 @@ use serde_json::Value;
 use sha2::{Digest, Sha256};
 use spoor_model::Timestamp;
 
+/// A row with neither of these keys is no indicator of STIX and no attribute of MISP.
+pub(super) const TELLING_KEYS: [&str; 2] = ["pattern", "to_ids"];
+
 /// What both formats say of an object's identity and standing. A stored entry's row has it too.
 #[derive(Deserialize)]
 struct Standing<'a> {
@@ -48,7 +51,7 @@ impl Version {
         let stix_id = it.id.as_str().filter(|id| id.starts_with("indicator--"));
         let (id, listed) = match it.to_ids.is_null() {
             true => (stix_id, it.pattern.as_deref()),
-            false => (it.uuid.as_str().filter(|it| !it.is_empty()), it.value.as_str()),
+            false => (it.uuid.as_str().filter(|it| !it.is_empty()), it.value.as_str().or(Some(object))),
         };
         let digest = Sha256::digest(id.or(listed)?);
         let seconds = it.timestamp.as_i64().or_else(|| it.timestamp.as_str()?.parse().ok());

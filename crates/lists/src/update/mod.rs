@@ -142,7 +142,7 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
         }
         known => known.map_err(|error| error.in_list(&update.name))?,
     };
-    difference.has_objects = reader.has_objects();
+    difference.has_objects = reader.has_objects;
     while let Some(batch) = pieces {
         (pieces, reader, difference) = compute_in_parallel(move || {
             let (more, ()) = rayon::join(|| reader.read_more(), || difference.add_pieces(batch));

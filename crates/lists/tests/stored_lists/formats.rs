@@ -163,3 +163,78 @@ async fn stix_and_misp_give_only_their_indicators_and_attributes() {
         (format!("203.0.113.9¦{MD5}"), 1, "misp")
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_kind_beside_a_name_is_no_title() {
+    let cases = [
+        ("domain,a.example\ndomain,b.example\nip,203.0.113.9\n", "203.0.113.9¦a.example¦b.example"),
+        ("a.example\thostname\nb.example\thostname\n", "a.example¦b.example"),
+        ("2026-01-01,domain,a.example\n2026-01-02,domain,b.example\n", "a.example¦b.example"),
+        ("domain,a.example.com\n", "a.example.com"),
+        ("domain,cdn.name\na.example,\n", "a.example"),
+        ("hostname,os.name\nweb1,Linux\n", "web1"),
+    ];
+    assert_clear(&table(), &cases).await;
+    assert_clear(&watched(), &cases[..5]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_title_or_a_label_names_its_kind_in_any_of_its_words() {
+    let cases = [
+        (
+            "ip,DomainName,C2URL,VictimName\n,a.example,http://b.example/c,d.example\n203.0.113.9,,,\n",
+            "203.0.113.9¦a.example¦http://b.example/c",
+        ),
+        ("ExitAddress 203.0.113.9 2026-01-01 01:00:00\nDomain - a.example\n", "203.0.113.9¦a.example"),
+    ];
+    assert_clear(&watched(), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn observed_data_gives_its_observables() {
+    let seen = json!({ "0": { "type": "domain-name", "value": "a.example" } });
+    let data = json!({ "type": "observed-data", "first_observed": "2020-01-01T00:00:00Z", "objects": seen });
+    assert_clear(&watched(), &[(&json!({ "type": "bundle", "objects": [data] }).to_string(), "a.example")])
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_withdrawn_is_left_out_however_it_is_wrapped() {
+    let pattern = |name: &str| format!("[domain-name:value = '{name}.example']");
+    let indicator = |name: &str, revoked: bool, until: &str| {
+        json!({
+            "type": "indicator", "id": format!("indicator--{name}"), "name": format!("{name}.example"),
+            "pattern": pattern(name), "revoked": revoked, "valid_until": format!("{until}-01-01T00:00:00Z"),
+        })
+    };
+    let all = [indicator("a", false, "2200"), indicator("b", true, "2200"), indicator("c", false, "1971")];
+    let wrapped = json!({ "source": "x", "indicators": all }).to_string();
+    let [a, b, c] = ["a", "b", "c"].map(pattern);
+    let rows =
+        format!("id,pattern,revoked,valid_until\n1,{a},false,\n2,{b},true,\n3,{c},,1971-01-01T00:00:00Z\n");
+    let attributes = r#"{"data":[{"value":"a.example","to_ids":true},{"value":"b.example","to_ids":false}]}"#;
+    for file in [&*wrapped, &rows, attributes, "ioc,to_ids\na.example,1\nb.example,0\n"] {
+        assert_clear(&watched(), &[(file, "a.example")]).await;
+    }
+    let named = Update { columns: Some(vec!["name".into()]), ..watched() };
+    assert_clear(&named, &[(&json!({ "type": "bundle", "objects": all }).to_string(), "a.example")]).await;
+
+    let rig = Rig::start(Limits::default()).await;
+    rig.add(&watched(), &wrapped).await.unwrap();
+    let revocation = json!({ "indicators": [indicator("a", true, "2200")] }).to_string();
+    rig.add(&Update { append: true, ..watched() }, &revocation).await.unwrap();
+    assert_eq!(rig.list().entries(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_with_nothing_new_adds_nothing() {
+    let rig = Rig::start(Limits::default()).await;
+    rig.add(&watched(), "a.example\n").await.unwrap();
+    let appended = Update { append: true, ..watched() };
+    for answer in [r#"{"more":false}"#, r#"{"more":false,"objects":[]}"#, r#"{"count":0,"results":[]}"#] {
+        assert_eq!(rig.add(&appended, answer).await.unwrap().added, 0, "{answer}");
+    }
+    assert_eq!(rig.add(&appended, r#"{"port":4444,"tags":[]}"#).await.unwrap().added, 1);
+    let rows = "{\"id\":1,\"items\":[]}\n{\"id\":2,\"items\":[]}\n";
+    assert_eq!(rig.add(&appended, rows).await.unwrap().added, 2);
+}
