@@ -14,12 +14,16 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [parquet](parquet.md) | A copy against reading in place, its bill, and why indexing stays slower than gzip |
 | [event-times](event-times.md) | The time of any record: unknown fields, zones, stack traces, and blocks of earlier releases |
 | [third-edition](third-edition.md) | Mending times and fields while old blocks read as before |
+| [seventh-edition](seventh-edition.md) | An upgrade with no last pass, and joining a container's pieces |
+| [undated-lines](undated-lines.md) | Keeping the first time of a line that states none |
 | [layouts](layouts.md) | Deciding a file's layout once, and the settings that overrule it |
 | [nested-text](nested-text.md) | One parser for a line, whatever wraps it |
 | [unfinished-files](unfinished-files.md) | Finding the relatives of a file by its lines, and waiting for one that is half written |
 | [line-identity](line-identity.md) | Which line is which when files change, with no guess at corrections |
 | [streams](streams.md), [overwrites](overwrites.md) | The designs before that: marks, and telling a correction from another file |
 | [object-versions](object-versions.md) | Reading an object by its version: where the ID comes from, and when it is used |
+| [owed-versions](owed-versions.md) | Owing every version until the ledger has judged it |
+| [quarantine](quarantine.md) | Keeping files that fail or hang apart from the others |
 | [which-files](which-files.md) | Hidden files, drafts, and which files are historical |
 | [retention](retention.md) | A bound that follows its setting both ways |
 | [asides](asides.md) | Searching titles and headers without counting them; pages, depth, and files cut short |
@@ -124,6 +128,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [page-total](page-total.md) | Why the page's total comes with its lines, and what that costs |
 | [programs](programs.md) | One JSON document, detached searches and MCP |
 | [computed-fields](computed-fields.md), [pivots](pivots.md) | `parse` and `eval`; subsearches that are bound before planning |
+| [steps-and-readings](steps-and-readings.md) | What a line's readings mean for `eval`, `parse`, `lookup` and `where` |
 | [neighbouring-lines](neighbouring-lines.md) | Where `delta` runs, and why `stdev` keeps exact sums |
 | [repeated-hunts](repeated-hunts.md) | Remembering hunts without giving a stale answer |
 | [access](access.md) | One port, the audit log, and what is safe by default |
@@ -147,6 +152,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [counting-in-shards](counting-in-shards.md) | Dividing counting, storing changes, and not reading pages |
 | [finding-spilled-groups](finding-spilled-groups.md) | An index of counting's pages, with no new format |
 | [alert-delivery](alert-delivery.md) | Delivery when one rule matches a million lines |
+| [budgets-of-delivery](budgets-of-delivery.md) | Budgets of bytes for delivery, and what bounds the other readers of alerts |
 | [throttled-delivery](throttled-delivery.md) | Learning a receiver's limit |
 | [unreadable-alerts](unreadable-alerts.md) | Giving up no batch of alerts |
 | [routing-alerts](routing-alerts.md), [triage](triage.md), [listing-alerts](listing-alerts.md) | Routes and dedup; assigning and closing; finding a period's alerts |
@@ -154,7 +160,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [alerts-at-the-peak](alerts-at-the-peak.md), [large-estate](large-estate.md) | Dispatch, stripes, zones and slow links; an earlier build on 36 machines |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
 | [watched-lists](watched-lists.md) | One alert for each line and indicator, between indexing and hunts; 5 million entries |
+| [lists-read-as-what-they-are](lists-read-as-what-they-are.md) | Strict readers for stored lists, and each row as a statement of its own |
 | [scheduled-rules](scheduled-rules.md) | One verdict for each period, and what a partial answer raises |
+| [late-lines](late-lines.md) | Late lines and partial answers in scheduled rules |
 | [first-sightings](first-sightings.md) | The index as the baseline, and what is first by the order of commits |
 | [large-tables](large-tables.md) | `lookup` in millions of rows: sorted chunks, and rehearsing a block |
 | [slowest-alerts](slowest-alerts.md) | Late files, a network that is slow for all, and slow nodes |
