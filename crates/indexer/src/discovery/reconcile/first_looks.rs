@@ -242,9 +242,9 @@ impl Reconciler {
                 // It may not have left its name, but be another node's.
                 true => unseen.push((at, file)),
                 false => {
-                    missed.extend(
-                        look.came_too_late().then(|| fingerprint(&tasks[at].key, &tasks[at].version)),
-                    );
+                    // A file that the ledger has was found long ago, and its task may name the version of then.
+                    let is_missed = look.came_too_late() && tasks[at].rechecks.is_none();
+                    missed.extend(is_missed.then(|| fingerprint(&tasks[at].key, &tasks[at].version)));
                     note(&mut tasks[at], look)
                 }
             }
