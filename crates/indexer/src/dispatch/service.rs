@@ -74,6 +74,9 @@ struct Dispatcher {
     /// They get no work. Nodes that fail together are found silent up to a heartbeat apart, and a lease that passed from one
     /// to another would be lost twice, which makes its files suspects.
     falling_silent: BTreeSet<NodeAddress>,
+    /// They have handed a lease back unfinished, as for a slow link, and get no work until they ask again. The member list says
+    /// so only later, and until then they would seem the least busy of all.
+    stepped_back: BTreeSet<NodeAddress>,
     throughput: Throughput,
 }
 
@@ -215,6 +218,7 @@ impl Dispatcher {
             backlogs: HashSet::new(),
             waiters: Default::default(),
             falling_silent: BTreeSet::new(),
+            stepped_back: BTreeSet::new(),
             throughput: Throughput::default(),
         }
     }
@@ -238,6 +242,7 @@ impl Dispatcher {
         let members = &self.members;
         let is_member = |node: &NodeAddress| members.binary_search_by(|it| it.address.cmp(node)).is_ok();
         self.nodes.retain(|node, (heard, _)| now - *heard < SILENCE_MAX || is_member(node));
+        self.stepped_back.retain(|node| self.nodes.contains_key(node));
         self.threads = self.nodes.values().map(|(_, threads)| threads).sum();
     }
 
@@ -291,6 +296,10 @@ impl Dispatcher {
         }
     }
 
+    fn takes_work(&self, node: &NodeAddress) -> bool {
+        !self.falling_silent.contains(node) && !self.stepped_back.contains(node)
+    }
+
     /// Sends each node that is ready what `choose` has for it, until that has no more for any.
     fn serve_waiters(
         &mut self,
@@ -301,9 +310,7 @@ impl Dispatcher {
         for line in 0..2 {
             let mut at = 0;
             while let Some(Waiter { node, reply }) = self.waiters[lane as usize][line].get(at) {
-                let is_ready = !reply.is_closed()
-                    && self.nodes.contains_key(node)
-                    && !self.falling_silent.contains(node);
+                let is_ready = !reply.is_closed() && self.nodes.contains_key(node) && self.takes_work(node);
                 let (node, id) = (node.clone(), LeaseId(self.environment.random()));
                 match if is_ready { choose(self, &node, id) } else { Continue(None) } {
                     Break(()) => return,
@@ -354,9 +361,7 @@ impl Dispatcher {
         let holder = self.deadlines.holder(lease).filter(|_| self.lease_queue.may_be_shared(lease))?;
         let busy = self.deadlines.delays(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
         let is_fit = |node: &&NodeAddress| {
-            *node != holder
-                && !self.falling_silent.contains(*node)
-                && !self.deadlines.is_behind(node, Lane::Fresh)
+            *node != holder && self.takes_work(node) && !self.deadlines.is_behind(node, Lane::Fresh)
         };
         let nodes = self.members.iter().filter(|member| member.cores > 0).map(|member| &member.address);
         let candidates = nodes.filter(is_fit).filter_map(|node| {
@@ -379,6 +384,7 @@ impl Dispatcher {
 
     fn wait(&mut self, want: Want, now: Instant) -> oneshot::Receiver<Lease> {
         let (reply, receiver) = oneshot::channel();
+        self.stepped_back.remove(&want.node);
         if self.nodes.insert(want.node.clone(), (now, want.threads)).is_none() {
             self.threads += want.threads;
         }
@@ -435,7 +441,9 @@ impl Dispatcher {
                 &Vec::from_iter(self.nodes.keys()),
             );
         }
-        if !finish.outcomes.is_empty() && finish.outcomes.iter().all(|it| *it == Outcome::Done) {
+        if finish.outcomes.is_empty() {
+            self.stepped_back.extend(self.deadlines.holder(finish.lease).cloned());
+        } else if finish.outcomes.iter().all(|it| *it == Outcome::Done) {
             self.deadlines.note_speed(finish.lease, |node| self.nodes.get(node).map_or(1, |it| it.1), now);
         }
         self.deadlines.finished(finish.lease);
@@ -564,6 +572,23 @@ mod tests {
         offer(&mut dispatcher, "next", 100);
         dispatcher.hand_out(now);
         assert_eq!(asked.each_mut().map(|it| it.try_recv().is_ok()), [false, true]);
+    }
+
+    #[test]
+    fn a_node_that_hands_a_file_back_gets_neither_that_nor_a_stripe_of_it_until_it_asks_again() {
+        let (mut dispatcher, now) = (dispatcher(), Instant::now());
+        let member = |address| Member::new(address, 1);
+        dispatcher.follow_members(["a slow one", "b", "c"].map(member).into());
+        offer(&mut dispatcher, "large", 750);
+        let lease = ask(&mut dispatcher, "a slow one", now).try_recv().unwrap().id;
+        let [mut slow, mut b, _c] = ["a slow one", "b", "c"].map(|node| ask(&mut dispatcher, node, now));
+        dispatcher.finish(Finish { lease, outcomes: Vec::new() }, now);
+        assert!(slow.try_recv().is_err());
+        let lease = b.try_recv().unwrap().id;
+        let partners = |it: &mut Dispatcher| it.find_partners(FindPartners { lease, wanted: 2, own: 1 }, now);
+        assert_eq!(partners(&mut dispatcher).unwrap(), ["c"]);
+        let _asked = ask(&mut dispatcher, "a slow one", now);
+        assert_eq!(partners(&mut dispatcher).unwrap(), ["a slow one"]);
     }
 
     #[test]
