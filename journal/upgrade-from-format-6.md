@@ -29,6 +29,7 @@ A wrong guess: that the eight extra alerts of an export's first overwrite were p
 
 In that one, a new node closed the connection 50 ms after the request. The hunts before it had ended about 30 s earlier. A node closes a connection that has been idle for 30 s, and the lab's client keeps one for 90 s.
 So we suspect that the request met that close. This is not confirmed, and the run was not repeated.
+The lab's client and the command line's now drop a connection after 20 idle seconds. No judge, limit or load has changed.
 
 `experiments/promise-check/upgrade.py` adds scheduled rules, first sightings, watched lists and growing logs, and goes back to 0.5.0 before format 7 starts.
 

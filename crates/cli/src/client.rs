@@ -58,7 +58,9 @@ impl Connection {
     pub fn client(&self) -> Result<Client> {
         let server = self.url()?;
         let session = || Some(std::fs::read_to_string(self.session_file().ok()?).ok()?.trim().to_owned());
-        let mut http = reqwest::Client::builder().connect_timeout(Duration::from_secs(10));
+        // A node closes a connection that has been idle for 30 s, and a request that meets that close fails.
+        let http = reqwest::Client::builder().pool_idle_timeout(Duration::from_secs(20));
+        let mut http = http.connect_timeout(Duration::from_secs(10));
         if let Some(file) = &self.ca_file {
             let pem = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
             http = http.tls_certs_only(Certificate::from_pem_bundle(&pem)?);

@@ -19,5 +19,7 @@ pub mod truth;
 
 /// For plain HTTP to servers of our own, so it needs no proxy and no certificates.
 fn http_client() -> reqwest::Client {
-    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().expect("these settings are valid")
+    // A node closes a connection that has been idle for 30 s, and a request that meets that close fails.
+    let builder = reqwest::Client::builder().pool_idle_timeout(std::time::Duration::from_secs(20));
+    builder.no_proxy().tls_certs_only([]).build().expect("these settings are valid")
 }
