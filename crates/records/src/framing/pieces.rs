@@ -16,6 +16,8 @@ use crate::limits;
 
 /// Docker cuts a line after exactly so many bytes.
 const DOCKER_PIECE_BYTES: usize = 16 << 10;
+/// CRI-O cuts a line after so many, and containerd after twice as many.
+const CRI_PIECE_BYTES: usize = 8 << 10;
 /// A piece of which every byte is escaped, with its labels.
 const DOCKER_ENTRY_BYTES: usize = 16 * DOCKER_PIECE_BYTES;
 /// `2026-03-01T10:00:00.123456789+01:00`
@@ -93,6 +95,11 @@ impl<'a> Entry<'a> {
 
     fn of(line: &'a [u8]) -> Option<Self> {
         Self::of_cri(line).or_else(|| Self::of_docker(line))
+    }
+
+    /// Whether it is as long as its runtime lets a piece be. CRI also marks a program's last output if that has no line end.
+    fn is_full(&self) -> bool {
+        self.mark.is_none() || (!self.text.is_empty() && self.text.len().is_multiple_of(CRI_PIECE_BYTES))
     }
 
     fn is_long_after(&self, earlier: &Self) -> bool {
@@ -213,8 +220,9 @@ fn join(lines: Lines<'_>, first: Entry<'_>, place: Range<usize>, run: &mut Run) 
             }
             Some((other, next)) if !other.is_long_after(&last) => position = next,
             _ => {
-                run.is_cut = true;
-                run.may_go_on |= lines.end_at(position);
+                let is_at_end = lines.end_at(position);
+                run.is_cut |= last.is_full() || !is_at_end;
+                run.may_go_on |= is_at_end;
                 break;
             }
         }

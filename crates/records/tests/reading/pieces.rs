@@ -100,15 +100,27 @@ fn a_character_that_the_cut_divides_is_whole_again() {
 
 #[test]
 fn a_line_whose_last_piece_is_missing_is_named_and_holds_up_no_other_for_long() {
-    let rotated = cri("stdout", "ab", false) + &cri("stdout", "cd", false);
+    let [first, second] = ["ab", "cd"].map(|it| it.repeat(8 << 10));
+    let rotated = cri("stdout", &first, false) + &cri("stdout", &second, false);
     let outcome = read(&rotated);
-    assert_eq!(outcome.raws(), [format!("{TIME} stdout P abcd")]);
+    assert_eq!(outcome.raws(), [format!("{TIME} stdout P {first}{second}")]);
     assert!(outcome.summary.ends_in_record);
     let soon = rotated + &cri("stderr", "soon", true);
     assert_eq!(read_open(soon.as_bytes(), 1 << 20), (Vec::new(), true));
     let later = soon + "2026-03-01T10:01:01Z stderr F later\n";
     assert_eq!(read_open(later.as_bytes(), 1 << 20).0.len(), 3);
     assert!(read(&later).summary.ends_in_record);
+}
+
+#[test]
+fn last_output_with_no_line_end_is_whole_once_its_log_has_ended() {
+    for after in [String::new(), cri("stderr", "exit", true), cri("stderr", "exit", false)] {
+        let log = cri("stdout", r#"{"status":"ok"}"#, false) + &after;
+        let outcome = read(&log);
+        assert_eq!(outcome.raws(), Vec::from_iter(log.lines()));
+        assert!(!outcome.summary.ends_in_record, "{log}");
+        assert_eq!(read_open(log.as_bytes(), 1 << 20), (Vec::new(), true));
+    }
 }
 
 #[test]
