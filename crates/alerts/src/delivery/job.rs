@@ -202,7 +202,7 @@ impl Job {
             let attempt = Some(Attempt { alerts: turn.stretch.alerts, messages_sent });
             let accepted = first_messages(messages_sent).filter(|_| messages_sent > already_sent);
             let owes_bare_message = lacks_text && matches!(fault, Fault::Throttled(_));
-            let request = LastRequest { went_unanswered, owes_bare_message };
+            let request = LastRequest { went_unanswered, lacked_text: lacks_text, owes_bare_message };
             return Report::Failed(Failed { reason, fault, request, attempt, turn: Some(turn), accepted });
         }
         drop(outcomes);

@@ -60,6 +60,7 @@ pub(super) enum Fault {
 #[derive(Clone, Copy, Default)]
 pub(super) struct LastRequest {
     pub went_unanswered: bool,
+    pub lacked_text: bool,
     /// It was the message without the logs' text, and was told to wait.
     pub owes_bare_message: bool,
 }
@@ -305,9 +306,10 @@ impl Schedule {
 
     pub fn allowance(&self, queue: Queue, now: Instant) -> Allowance {
         let state = &self.queues[&queue];
-        let LastRequest { went_unanswered, owes_bare_message } = state.last_request;
+        let LastRequest { went_unanswered, owes_bare_message, .. } = state.last_request;
         let requests = self.throttle.requests_at_once().min(self.silence.requests_at_once(went_unanswered));
-        let may_leave_out_text = state.rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT;
+        let may_leave_out_text = state.rejections >= REJECTIONS_TO_LEAVE_OUT_TEXT
+            || (went_unanswered && self.silence.may_be_about_text(REJECTIONS_TO_LEAVE_OUT_TEXT));
         Allowance {
             messages_at_once: (MESSAGES_AT_ONCE.min(requests) / self.in_flight).max(1),
             may_leave_out_text,
@@ -326,7 +328,8 @@ impl Schedule {
     /// A message was accepted, so whatever fails next in this turn is another.
     pub fn accepted(&mut self, queue: Queue, now: Instant) {
         self.accepted_messages += 1;
-        self.silence.accepted();
+        let ends_silence = self.state(queue).last_request.went_unanswered;
+        self.silence.accepted(ends_silence);
         self.continues_outage = false;
         (self.outage_failures, self.outage_retry_at) = (0, now);
         self.first_in_line.take_if(|first| *first == queue);
@@ -342,6 +345,9 @@ impl Schedule {
     }
 
     pub fn succeeded(&mut self, queue: Queue, form: Form, has_more: bool, now: Instant) {
+        if form == Form::WithoutText && self.state(queue).last_request.went_unanswered {
+            self.silence.was_about_text();
+        }
         self.accepted(queue, now);
         self.end(queue, now);
         // What was set aside is late already, and no sign of a rule that keeps firing.
@@ -374,7 +380,7 @@ impl Schedule {
         self.end(queue, now);
         let before = std::mem::replace(&mut self.state(queue).last_request, request);
         if request.went_unanswered {
-            self.silence.timed_out(before.went_unanswered, now);
+            self.silence.timed_out(before.went_unanswered, request.lacked_text, now);
         }
         let was_first_in_line = self.first_in_line.take_if(|first| *first == queue).is_some();
         let state = self.state(queue);

@@ -106,6 +106,21 @@ async fn messages_that_get_no_answer_hold_up_no_other_rule() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_firewall_that_is_silent_about_the_text_of_many_rules_is_no_overload() {
+    let mut cluster = Cluster::new(1);
+    cluster.config.sender = Arc::new(Silent(cluster.receiver.clone()));
+    let (node, log) = with_rules(&cluster, "sign", 30, 1).await;
+    node.add_destination("soc", Webhook).await;
+    node.land("a.log", &log.replace('\n', " hang\n")).await;
+    seconds(20.0).await;
+    node.land("rare.log", "rare").await;
+    seconds(100.0).await;
+    assert!(cluster.receiver.requests("soc").iter().any(|it| it.body["data"]["rule"] == "rare"));
+    seconds(210.0).await;
+    assert_eq!(node.status_of("soc").await.delivered, 31);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_message_without_text_passes_a_rate_limit() {
     for (kind, every) in [(Webhook, 1), (Slack, 1), (Webhook, 10)] {
         let (cluster, open_at, every) =
