@@ -160,6 +160,8 @@ pub(super) struct Admitted {
     pub turn: Turn,
     /// The unread versions of its key that it starts with, so that its verdict is theirs.
     pub outgrown: Vec<FileVersion>,
+    /// As in [`Subject`].
+    pub overwritten: Option<FileVersion>,
     /// This much of its text was there when its source was added.
     pub historical_bytes: u64,
     /// Once reading it has shown that the text which it continues was cut into other records, how those were cut.
@@ -180,6 +182,7 @@ impl Admitted {
             folder: self.folder.clone(),
             exclusions: &self.exclusions,
             own: self.replaces.as_ref(),
+            overwritten: self.overwritten.as_ref(),
             is_redone: item.is_redone,
             is_old: item.historical,
             is_open: item.is_open,
@@ -307,6 +310,7 @@ pub(super) async fn admit(
             plan,
             turn: Turn::Unknown,
             outgrown: Vec::new(),
+            overwritten: None,
             historical_bytes: 0,
             old_cuts: None,
             unfounded: Vec::new(),

@@ -88,9 +88,21 @@ impl KeyHistory {
     /// Whether that one of its versions took the place of another, with no deletion between them.
     pub fn has_overwritten(&self, version: &FileVersion) -> bool {
         let before = self.newest_first.iter().skip_while(|it| *it != version).nth(1);
-        before.is_some_and(|before| {
-            !self.deletions.iter().any(|it| (before.modified..=version.modified).contains(it))
-        })
+        before.is_some_and(|before| !self.may_be_deleted_between(before, version))
+    }
+
+    /// Whether the key held some text all the way from an upload of `earlier`'s bytes to that one of its versions.
+    pub fn is_unbroken(&self, earlier: &FileVersion, version: &FileVersion) -> bool {
+        let before = self.newest_first.iter().skip_while(|it| *it != version).skip(1);
+        let upload = before.take_while(|it| it.size > 0).find(|it| it.same_content(earlier));
+        upload.is_some_and(|upload| !self.may_be_deleted_between(upload, version))
+    }
+
+    /// S3 dates to the second, but a marker that is the latest has come after every version.
+    fn may_be_deleted_between(&self, earlier: &FileVersion, later: &FileVersion) -> bool {
+        let is_between = |time: &&Timestamp| (earlier.modified..=later.modified).contains(time);
+        let latest = self.deletions.iter().max().filter(|it| self.is_deleted && is_between(it));
+        self.deletions.iter().filter(is_between).count() > latest.iter().len()
     }
 }
 
@@ -224,4 +236,27 @@ fn read_page(body: &[u8]) -> Result<Page, Refusal> {
     let keys = page.versions.iter().map(|(key, _)| key).chain(page.markers.iter().map(|it| &it.key));
     page.next = is_truncated.then(|| (keys.max().cloned().unwrap_or(last_key), last_id));
     Ok(page)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_marker_that_a_key_ends_with_is_between_none_of_its_versions() {
+        let [first, second] =
+            [1, 2].map(|at| FileVersion::new(at.to_string(), 1, Timestamp::from_seconds(at)));
+        for (deletions, is_deleted, expected) in [
+            (&[2][..], true, true),
+            (&[0, 3], true, true),
+            (&[2], false, false),
+            (&[2, 2], true, false),
+            (&[1, 3], true, false),
+        ] {
+            let deletions = Vec::from_iter(deletions.iter().copied().map(Timestamp::from_seconds));
+            let history =
+                KeyHistory { is_deleted, newest_first: vec![second.clone(), first.clone()], deletions };
+            assert_eq!(history.is_unbroken(&first, &second), expected, "{:?}", history.deletions);
+        }
+    }
 }

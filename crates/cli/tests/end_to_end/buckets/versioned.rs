@@ -433,6 +433,48 @@ async fn a_log_that_is_moved_after_its_last_growth_is_shown_once_on_minio() {
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs SPOOR_TEST_MINIO"]
+async fn undated_versions_go_on_from_each_other_unless_a_deletion_or_an_empty_one_is_between_on_minio() {
+    let (mut site, deleted) = (site_with_a_rule().await, None);
+    // Each key has one line at first. Then come the lengths of its unread versions, and how many lines must show.
+    let histories: [(&str, &[Option<usize>], usize); 6] = [
+        ("once.log", &[Some(3), deleted], 3),
+        ("thrice.log", &[Some(2), Some(3), Some(4), deleted], 4),
+        ("list.json", &[Some(2), Some(3), deleted], 3),
+        ("again.log", &[Some(2), Some(3), deleted, Some(4)], 3 + 4),
+        ("anew.log", &[deleted, Some(2), Some(3), deleted], 1 + 3),
+        ("emptied.log", &[Some(0), Some(2), deleted], 1 + 2),
+    ];
+    let logs = site.logs.clone();
+    let write = async |name: &str, length: Option<usize>| {
+        let path = object_path(&format!("app/{name}"));
+        let Some(length) = length else { return logs.delete(&path).await.unwrap() };
+        let records = Vec::from_iter((0..length).map(|n| format!("{{\"event\":\"event {name} {n}\"}}\n")));
+        let text =
+            if name.ends_with(".json") { format!("[{}]", records.join(",")) } else { records.concat() };
+        logs.put(&path, text.into()).await.unwrap();
+    };
+    for (name, ..) in histories {
+        write(name, Some(1)).await;
+    }
+    site.user.cluster.wait_until_indexed().await.unwrap();
+    site.user.cluster.nodes.remove(0).process.terminate().await.unwrap();
+    for (name, lengths, _) in histories {
+        for length in lengths {
+            write(name, *length).await;
+        }
+    }
+    site.user.cluster = Cluster::start(site.user.cluster.setup.clone(), 1).await.unwrap();
+    site.user.cluster.wait_until_indexed().await.unwrap();
+    let events = site.user.json(&["search", "event"]).await;
+    assert_eq!(events.last().unwrap()["status"], "complete");
+    let raw = Vec::from_iter(events.iter().filter_map(|it| it["raw"].as_str()));
+    let shown = histories.map(|(name, ..)| (name, raw.iter().filter(|it| it.contains(name)).count()));
+    assert_eq!(shown, histories.map(|(name, _, lines)| (name, lines)));
+    assert_eq!(site.user.alerts("all", raw.len()).await.len(), raw.len());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
 async fn a_wait_covers_the_versions_before_one_that_was_moved_on_minio() {
     let mut site = site_with_a_rule().await;
     site.write("first.gz", 20..30).await;

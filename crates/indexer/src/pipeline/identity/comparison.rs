@@ -339,7 +339,7 @@ impl Comparison<'_> {
             let (entry, has_key) = (&earlier.entry, earlier.name == self.file.key);
             let is_last = match entry.is_displaced() {
                 true => was_unread && is_first_of_key && !entry.facts.overwritten,
-                false => !entry.facts.gone,
+                false => !self.subject.came_after_deletion_of(entry),
             };
             is_first_of_key &= !(has_key && entry.is_displaced());
             // Two sources of an earlier release may both have indexed it.
@@ -852,7 +852,7 @@ impl Comparison<'_> {
         let meets = self.reach(earlier, entry.stated()).overlaps(times);
         // A list that grows loses its closing bracket, so only its records can show that it starts as it did.
         let may_have_grown = self.subject.own == Some(entry)
-            && !entry.facts.gone
+            && !self.subject.came_after_deletion_of(entry)
             && self.log.is_none()
             && lines.survey.records > entry.records()
             && matches!(self.plan.head.trim_ascii_start(), [b'[' | b'{', ..]);

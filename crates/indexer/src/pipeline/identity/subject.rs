@@ -34,6 +34,8 @@ pub struct Subject<'a> {
     pub exclusions: &'a Exclusions,
     /// The ledger's entry for its key.
     pub own: Option<&'a FileEntry>,
+    /// The version of its key that was judged last, if the key was deleted only after the subject had taken its place.
+    pub overwritten: Option<&'a FileVersion>,
     /// This version is indexed already.
     pub is_redone: bool,
     /// It was there when its source was added.
@@ -72,6 +74,11 @@ impl Subject<'_> {
     /// Its cloud writes it, and only ever adds records. Its name has its hour, so it is no next log that says the same.
     fn is_hourly_log(&self) -> bool {
         Abilities::of(&self.source.url).hourly_log_name == Some(split(&self.file.key).1)
+    }
+
+    /// Whether that entry of its key had gone when it was written. The ledger also knows of deletions that came later.
+    pub(super) fn came_after_deletion_of(&self, entry: &FileEntry) -> bool {
+        entry.facts.gone && !self.overwritten.is_some_and(|it| it.same_content(&entry.file.version))
     }
 
     pub(super) fn is_likely_to_grow(&self) -> bool {

@@ -33,8 +33,8 @@ fn unavailable(error: impl ToString) -> ReadError {
     ReadError::Unavailable(error.to_string())
 }
 
-/// True if the file is now an older version than it was. `continues_own` says that it starts with its key's last text, and `read`
-/// which upload it has proved to be.
+/// True if the file must be compared again: it is now an older version, or has proved to be written over a text that seemed gone.
+/// `continues_own` says that it starts with its key's last text, and `read` which upload it has proved to be.
 pub(crate) async fn go_back(
     context: &Context<'_>,
     file: &mut Admitted,
@@ -95,7 +95,12 @@ pub(crate) async fn go_back(
     }
     // They are the start of the very next version only.
     file.outgrown = if refused.is_empty() { owed[..outgrown].to_vec() } else { Vec::new() };
-    let Some(next) = next.filter(|_| goes_back) else { return Ok(false) };
+    let chosen = next.unwrap_or(current);
+    file.overwritten =
+        judged.last.filter(|last| history.was_deleted_after(chosen) && history.is_unbroken(last, chosen));
+    let Some(next) = next.filter(|_| goes_back) else {
+        return Ok(file.overwritten.is_some() && !continues_own);
+    };
     file.origin = Origin::Skipped(logs);
     give_turn(file, next, history.was_deleted_after(next));
     Ok(true)
