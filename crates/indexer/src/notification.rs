@@ -27,6 +27,8 @@ pub(crate) struct Object {
     pub key: String,
     /// If the message says that it was written, as far as it says what.
     pub created: Option<FileVersion>,
+    /// The key as the message has it, if that may be the one that was written.
+    pub undecoded: Option<String>,
 }
 
 /// An SNS topic sends nothing until this is confirmed.
@@ -112,14 +114,20 @@ impl Message {
             self.push_created(bucket, form_decode(key), created);
         } else if let (Some(bucket), Some(key)) = (text("/detail/bucket/name"), text("/detail/object/key")) {
             // Senders of this shape differ on encoding. Looking at one key too many is harmless, and an object that
-            // has the other is known by its ETag.
+            // has moved on from the other is known by its ETag.
             let (decoded, object) = (form_decode(key), &value["detail"]["object"]);
             let is_creation = text("/detail-type") == Some("Object Created")
                 && (decoded == key || object["etag"].is_string());
-            if decoded != key {
-                self.push(bucket, key.to_owned());
+            let undecoded = (decoded != key).then(|| key.to_owned());
+            if undecoded.is_some() {
+                self.push_created(bucket, key.to_owned(), None);
             }
-            self.push_created(bucket, decoded, is_creation.then(|| version(object, "etag", text("/time"))));
+            self.push(
+                bucket,
+                decoded,
+                is_creation.then(|| version(object, "etag", text("/time"))),
+                undecoded,
+            );
         } else if let (Some(bucket), Some(key)) =
             (text("/detail/requestParameters/bucketName"), text("/detail/requestParameters/key"))
         {
@@ -155,17 +163,18 @@ impl Message {
         }
     }
 
-    fn push(&mut self, bucket: &str, key: String) {
-        self.push_created(bucket, key, None);
+    fn push_created(&mut self, bucket: &str, key: String, created: Option<FileVersion>) {
+        self.push(bucket, key, created, None);
     }
 
-    fn push_created(&mut self, bucket: &str, key: String, created: Option<FileVersion>) {
+    fn push(&mut self, bucket: &str, key: String, created: Option<FileVersion>, undecoded: Option<String>) {
         if bucket.len() > BUCKET_NAME_MAX {
             self.unknown = true;
             return;
         }
         let last = self.objects.last().map(|last| &last.bucket).filter(|last| ***last == *bucket);
-        let object = Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key, created };
+        let object =
+            Object { bucket: last.cloned().unwrap_or_else(|| bucket.into()), key, created, undecoded };
         if self.objects.last() != Some(&object) {
             self.objects.push(object);
         }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::SIXTH;
 use spoor_model::{Access, FileVersion, SourceId};
@@ -108,7 +109,12 @@ pub(crate) async fn announce(
     let tell = |(source, objects): (SourceId, Vec<Object>)| async move {
         let keys = objects.iter().map(|object| object.key.clone()).collect();
         order(node, source, Order::Announce { keys, wait }).await?;
-        let created = Vec::from_iter(objects.into_iter().filter_map(|it| Some((it.key, it.created?))));
+        let created = objects.into_iter().filter(|_| !matches!(sender, Sender::Anyone));
+        let created = Vec::from_iter(created.filter_map(|it| Some((it.key, it.undecoded, it.created?))));
+        let spelt = stream::iter(created).map(|(key, undecoded, version)| async move {
+            Ok::<_, Error>((spelling(node, source, key, undecoded).await?, version))
+        });
+        let created = spelt.buffered(REQUESTS_AT_ONCE).try_collect().await?;
         let created = believed(node, source, created, sender).await?;
         if created.is_empty() {
             return Ok(());
@@ -119,6 +125,30 @@ pub(crate) async fn announce(
     Ok(notified)
 }
 
+/// Which of two keys a message means. Only the ledger or the store may speak for the undecoded one: any filter may
+/// exclude a key that is still encoded, and a lost object must not pass for excluded.
+async fn spelling(
+    node: &Node,
+    source: SourceId,
+    decoded: String,
+    undecoded: Option<String>,
+) -> Result<String, Error> {
+    let Some(undecoded) = undecoded else { return Ok(decoded) };
+    let snapshot = node.catalog.latest();
+    let Some(state) = snapshot.source(source) else { return Ok(decoded) };
+    if has_entry(node, source, &decoded).await {
+        return Ok(decoded);
+    } else if has_entry(node, source, &undecoded).await {
+        return Ok(undecoded);
+    }
+    let logs = node.reader(Place::of(&state.source)).map_err(Error::unavailable)?;
+    match logs.store().head(&object_path(&undecoded)).await.map_err(ReadError::from) {
+        Ok(_) => Ok(undecoded),
+        Err(error @ ReadError::Unavailable(_)) => Err(Error::unavailable(error)),
+        Err(_) => Ok(decoded),
+    }
+}
+
 /// A message names no server. So it shows nothing of this source if a bucket of the same name on another has the object.
 async fn believed(
     node: &Node,
@@ -127,9 +157,10 @@ async fn believed(
     sender: Sender<'_>,
 ) -> Result<Vec<(String, FileVersion)>, Error> {
     let (snapshot, cloud) = (node.catalog.latest(), &node.config.cloud);
-    let counts = !matches!(sender, Sender::Anyone) && !created.is_empty();
-    let own =
-        snapshot.source(source).filter(|_| counts).map(|it| (&it.source, Location::parse(&it.source.url)));
+    let own = snapshot
+        .source(source)
+        .filter(|_| !created.is_empty())
+        .map(|it| (&it.source, Location::parse(&it.source.url)));
     let Some((own, Ok(Location::Bucket { provider: Provider::Aws, bucket, .. }))) = own else {
         return Ok(Vec::new());
     };
@@ -196,8 +227,10 @@ fn by_source(
         for source in snapshot.sources_at_or_above(&url).map(|state| &state.source) {
             let is_named = named.is_none_or(|named| spoor_model::names::rights_cover(named, &source.name));
             let place = Location::parse(&source.url).ok().filter(|_| is_named);
-            let Some(key) = place.and_then(|place| key_within(&place, object)) else { continue };
-            within.entry(source.id).or_default().push(Object { key: key.to_owned(), ..object.clone() });
+            let inner = |key: &str| Some(key_within(place.as_ref()?, &object.bucket, key)?.to_owned());
+            let Some(key) = inner(&object.key) else { continue };
+            let undecoded = object.undecoded.as_deref().and_then(inner);
+            within.entry(source.id).or_default().push(Object { key, undecoded, ..object.clone() });
             found = true;
         }
         *if found { &mut notified.files } else { &mut notified.ignored } += 1;
@@ -205,12 +238,12 @@ fn by_source(
     (within, notified)
 }
 
-fn key_within<'a>(place: &Location, object: &'a Object) -> Option<&'a str> {
+fn key_within<'a>(place: &Location, its_bucket: &str, key: &'a str) -> Option<&'a str> {
     match place {
-        Location::Bucket { provider: Provider::Aws, bucket, prefix } if **bucket == *object.bucket => {
+        Location::Bucket { provider: Provider::Aws, bucket, prefix } if bucket == its_bucket => {
             match prefix.as_str() {
-                "" => Some(&object.key),
-                prefix => object.key.strip_prefix(prefix)?.strip_prefix('/'),
+                "" => Some(key),
+                prefix => key.strip_prefix(prefix)?.strip_prefix('/'),
             }
         }
         _ => None,

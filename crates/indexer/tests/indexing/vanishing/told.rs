@@ -94,3 +94,28 @@ async fn a_waiting_file_that_is_deleted_as_its_kind_is_split_off_is_a_gap() {
     indexer.add_checked_source(kind.unwrap()).await.unwrap();
     eventually(async || failed_files(&cluster).await == ["a"]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_event_whose_key_may_be_encoded_makes_a_gap_only_of_an_object_that_is_lost() {
+    let cluster = Cluster::of(1).await;
+    let (mut settings, indexer) = (cluster.add_source().await.settings, &cluster.node().indexer);
+    settings.exclude.push("*+*.manifest".into());
+    indexer.update_source("logs", settings).await.unwrap();
+    let mut events = Vec::new();
+    let mut tell = |key: &str, size: u64, etag: Option<String>| {
+        let object = json!({"key": format!("logs/{key}"), "size": size, "etag": etag});
+        let detail = json!({"bucket": {"name": "bucket"}, "object": object});
+        events.push(json!({"detail-type": "Object Created", "detail": detail}));
+    };
+    for (key, text) in [("a+1.manifest", "a part\n"), ("b+1.log", "x\n"), ("b+1.log", "x\ny\n")] {
+        cluster.put(key, text).await;
+        cluster.settle().await;
+        let meta = cluster.bucket.head(&format!("logs/{key}").into()).await.unwrap();
+        tell(key, meta.size, meta.e_tag);
+    }
+    tell("lost+1.manifest", 9, Some("unread".into()));
+    indexer.notify(json!(events).to_string().as_bytes()).await.unwrap();
+    eventually(async || !failed_files(&cluster).await.is_empty()).await;
+    cluster.settle().await;
+    assert_eq!(failed_files(&cluster).await, ["lost 1.manifest"]);
+}
