@@ -13,7 +13,7 @@ use spoor_store::{directory_e_tag, object_path};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::drafts::Drafts;
+use super::drafts::{Drafts, Verdict};
 use super::page::{ListedFile, Page};
 use crate::key_filter::KeyFilter;
 use crate::pipeline::has_drafts_name;
@@ -78,19 +78,20 @@ impl Walker {
 
     /// Whether a listing passes over the key for its name.
     pub fn skips(&self, key: &str) -> bool {
-        self.is_skipped(key, &|folder, start| read_names(folder).unwrap_or_default().starting_with(start))
+        self.judge(key, &|folder, start| read_names(folder).unwrap_or_default().starting_with(start))
+            != Verdict::Log
     }
 
     /// The key may be a folder's. `names` gives those in a folder that start with some text.
-    fn is_skipped(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> bool {
+    fn judge(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> Verdict {
         if !has_drafts_name(key) {
-            return false;
+            return Verdict::Log;
         }
         // One like `.snapshot` may be far larger than the source.
         if key.ends_with('/') {
-            return self.filter.excludes_folder(key);
+            return if self.filter.excludes_folder(key) { Verdict::NoLog } else { Verdict::Log };
         }
-        !self.filter.asks_for(key) && !self.drafts.is_log(key, names)
+        if self.filter.asks_for(key) { Verdict::Log } else { self.drafts.judge(key, names) }
     }
 
     /// Whether the key leads through a link to what is indexed anyway.
@@ -183,12 +184,15 @@ impl Walker {
                 .contains(name)
                 .then(|| fs::symlink_metadata(folder.join(name.trim_end_matches('/'))));
             let moved = link.and_then(Result::ok).map_or(moved, |link| moved.max(changed(&link)));
+            let verdict = self.judge(&key, &|_, start| names.starting_with(start));
             let visited = if Some(&key) == self.index_area.as_ref() {
                 Ok(())
-            } else if self.is_skipped(&key, &|_, start| names.starting_with(start))
-                || (is_linked && self.is_alias(&key))
-            {
+            } else if verdict == Verdict::NoLog || (is_linked && self.is_alias(&key)) {
                 walk.skip(&key);
+                Ok(())
+            } else if let Verdict::Young(age) = verdict {
+                walk.skip(&key);
+                walk.page.young_drafts.push((key.clone(), age));
                 Ok(())
             } else if names.unusable.contains(name) {
                 Err(io::Error::new(InvalidFilename, "its name is not plain UTF-8 text"))

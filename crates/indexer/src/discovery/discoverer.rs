@@ -127,6 +127,8 @@ struct Discoverer {
     /// Since the places where files land were last listed. What is found may have waited that long, whatever its date
     /// says: that is only of its last write.
     unlisted_for: Option<Age>,
+    /// As last reported. Any file that is found next may be what that draft has become.
+    oldest_draft: Option<Age>,
     /// `None` until the store's clock or this node's memory gives it.
     source_age: Option<Age>,
     /// The lag of the last report, until the next round.
@@ -243,6 +245,7 @@ impl Discoverer {
             report_due: true,
             all_listed_at: None,
             unlisted_for: None,
+            oldest_draft: None,
             source_age: None,
             reported_lag: None,
             last_file_at: None,
@@ -736,6 +739,8 @@ impl Discoverer {
         let (unqueued, overflow) = self.admit(scanned.missing, unlisted_for, scan.landed_since, now);
         self.add_overflow(&scan.after, scanned.rest_after.as_deref().or(scan.through.as_deref()), overflow);
         self.last_file_at = self.last_file_at.max(scanned.newest);
+        // A draft's range must be listed again soon, or its end would not be seen.
+        landed |= scanned.oldest_draft.is_some();
         let idle = scanned.newest.map(|newest| self.node.time_at(Place::of(&self.source)).from.since(newest));
         // A wait needs another listing, to find a missed file under its next name.
         let is_awaited = |date: Timestamp| {
@@ -748,6 +753,7 @@ impl Discoverer {
             fingerprints: scanned.fingerprints,
             skipped: scanned.skipped,
             drafts: scanned.drafts,
+            oldest_draft: scanned.oldest_draft,
             merged_with_ledger: scanned.merged_with_ledger,
             versions_stopped_at: scanned.versions.stopped_at.or(look_again),
             is_failing,
@@ -852,6 +858,9 @@ impl Discoverer {
             if let Some(listed) = landed_since.max(self.all_listed_at.filter(|_| fresh)) {
                 age = age.min(now - listed);
             }
+            if let Some(draft) = self.oldest_draft.filter(|_| task.reason != Reason::Historical) {
+                age = age.max(draft.at(now));
+            }
             // An offer that comes back is aged by this alone, and a renamed file may be dated long before it began to wait.
             if age != UNKNOWN {
                 task.waits_from = task.waits_from.max(store_time.from.minus(age));
@@ -912,7 +921,10 @@ impl Discoverer {
             Timestamp::MIN => UNKNOWN,
             since => self.node.time_at(Place::of(&self.source)).to.since(since),
         });
-        let oldest_pending = totals.oldest.max(unqueued.oldest.map(|age| age.at(now))).max(unaudited);
+        self.oldest_draft = summary.and_then(|it| it.oldest_draft);
+        let outside_queue =
+            [unqueued.oldest, self.oldest_draft].into_iter().flatten().map(|age| age.at(now)).max();
+        let oldest_pending = totals.oldest.max(outside_queue).max(unaudited);
         let latest = summary.and_then(|it| it.latest);
         let (files_pending, bytes_pending) = (totals.files + unqueued.files, totals.bytes + unqueued.bytes);
         if let Some(listed) = latest {

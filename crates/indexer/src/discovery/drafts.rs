@@ -23,6 +23,14 @@ const HEAD_BYTES: u64 = 256;
 const LOGS_REMEMBERED: usize = 100_000;
 const BINARIES_REMEMBERED: usize = 1_000_000;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Log,
+    /// It will be read if it lasts, and has been there for this long.
+    Young(Duration),
+    NoLog,
+}
+
 /// Every call blocks.
 pub(super) struct Drafts {
     root: PathBuf,
@@ -42,31 +50,35 @@ impl Drafts {
     }
 
     /// For a key with a draft's name in it. `names` gives those in a folder that start with some text.
-    pub fn is_log(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> bool {
+    pub fn judge(&self, key: &str, names: &dyn Fn(&Path, &str) -> Vec<String>) -> Verdict {
         let path = self.root.join(key);
-        let is_rotated_from = |log: &String| self.logs.lock().contains(log) || self.is_log(log, names);
+        let is_rotated_from =
+            |log: &String| self.logs.lock().contains(log) || self.judge(log, names) == Verdict::Log;
         let is_due = |metadata: &Metadata| match without_draft_suffix(key) {
-            // A transfer is given its original's date before it is renamed.
-            Some(_) => is_as_old(metadata.created().or_else(|_| metadata.modified()), self.patience),
+            Some(_) => is_as_old(made(metadata), self.patience),
             None => has_lasted(metadata) || earlier_keys(key).iter().any(is_rotated_from),
         };
+        let log_if = |is_log| if is_log { Verdict::Log } else { Verdict::NoLog };
         let (was_log, name) = (self.logs.lock().contains(key), split(key).1);
-        let is_log = match fs::metadata(&path) {
+        let verdict = match fs::metadata(&path) {
             // Only its folder is named like a draft, and a file that is moved out of that is followed.
-            _ if was_log && !is_draft(name) => true,
+            _ if was_log && !is_draft(name) => Verdict::Log,
             // No answer may lack a file from before the source in silence, so a young one waits as pending.
             Ok(file) if !is_draft(name) || (name.starts_with('.') && born(&file) < self.added_at) => {
-                self.has_text(&path, &file)
+                log_if(self.has_text(&path, &file))
             }
-            Ok(file) => is_due(&file) && may_be_log(&path, names),
-            Err(error) => error.kind() == io::ErrorKind::PermissionDenied,
+            Ok(_) if !may_be_log(&path, names) => Verdict::NoLog,
+            Ok(file) if is_due(&file) => Verdict::Log,
+            Ok(file) if file.len() == 0 => Verdict::NoLog,
+            Ok(file) => Verdict::Young(made(&file).ok().and_then(|it| it.elapsed().ok()).unwrap_or_default()),
+            Err(error) => log_if(error.kind() == io::ErrorKind::PermissionDenied),
         };
         let mut logs = self.logs.lock();
         if logs.len() > LOGS_REMEMBERED {
             logs.clear();
         }
-        logs.extend(is_log.then(|| key.to_owned()));
-        is_log
+        logs.extend((verdict == Verdict::Log).then(|| key.to_owned()));
+        verdict
     }
 
     /// Of its own, that is.
@@ -81,6 +93,11 @@ impl Drafts {
         binaries.extend((!has_text).then_some(state));
         has_text
     }
+}
+
+/// A transfer is given its original's date before it is renamed.
+fn made(file: &Metadata) -> io::Result<SystemTime> {
+    file.created().or_else(|_| file.modified())
 }
 
 fn born(file: &Metadata) -> Timestamp {

@@ -249,6 +249,7 @@ impl Lister {
         }
         let drafts = page.skipped.iter().filter(|key| key.split('/').any(is_draft) && !self.excludes(key));
         page.drafts = drafts.take(DRAFTS_NAMED).cloned().collect();
+        page.young_drafts.retain(|(key, _)| !self.excludes(key));
         let excluded = page.files.extract_if(.., |file| self.excluded.contain(&file.key));
         page.skipped.extend(excluded.map(|file| file.key));
         if let Some(own_objects) = &self.own_objects {

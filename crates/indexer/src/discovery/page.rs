@@ -90,6 +90,8 @@ pub(crate) struct Page {
     pub skipped: Vec<String>,
     /// The first of those that are left out for looking like a draft, which nobody asked for.
     pub drafts: Vec<String>,
+    /// Those that will be read if they last, with their ages.
+    pub young_drafts: Vec<(String, Duration)>,
     /// The real paths of the local files that are reached through a link, by their keys.
     pub targets: HashMap<String, PathBuf>,
     /// Those of a directory that were entered.

@@ -56,6 +56,8 @@ struct Range {
     files: usize,
     skipped: u64,
     drafts: Vec<String>,
+    /// Of those that will be read if they last.
+    oldest_draft: Option<Age>,
     /// The listing showed everything that was there at this instant.
     listed: Option<Instant>,
     /// The same for the versions that its bucket keeps.
@@ -122,6 +124,7 @@ pub(crate) struct Listed {
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
     pub drafts: Vec<String>,
+    pub oldest_draft: Option<Duration>,
     /// Its versions were then looked at too.
     pub merged_with_ledger: bool,
     /// Those above this key were not, or some file there went before it could be opened.
@@ -515,6 +518,8 @@ impl Ranges {
                     left.watched_since = left.watched_since.or(range.watched_since);
                     left.skipped += range.skipped;
                     left.drafts.append(&mut range.drafts);
+                    left.oldest_draft =
+                        left.oldest_draft.into_iter().chain(range.oldest_draft).max_by_key(|age| age.at(now));
                     if range.files > 0 {
                         let joined = left.series.and_then(|series| series.followed_by(range.series));
                         left.series = if left.files == 0 { range.series } else { joined };
@@ -607,6 +612,7 @@ impl Ranges {
             files,
             skipped: listed.skipped,
             drafts: listed.drafts,
+            oldest_draft: listed.oldest_draft.map(|age| Age::new(age, scan.due)),
             listed: Some(scan.due),
             // A first listing is mostly of ranges that will not be polled.
             seen: merged
@@ -655,6 +661,7 @@ impl Ranges {
             idle: before.idle.filter(|_| before.files <= self.page_files),
             // Until the rest is listed, it has to stand for all of the range that is unqueued.
             unqueued: before.unqueued,
+            oldest_draft: before.oldest_draft,
             chain: before.chain.saturating_add(1),
             is_promising,
             ..Range::default()
@@ -696,7 +703,9 @@ impl Ranges {
         let latest = everything.and(watched.chain(failing.flatten()).min().or(everything));
         let skipped = self.ranges.values().map(|range| range.skipped).sum();
         let versions = self.ranges.values().map(|range| range.versions_listed).min().flatten();
-        Summary { everything, versions, latest, unqueued, skipped, failing: failing.is_some() }
+        let oldest_draft =
+            self.ranges.values().filter_map(|it| it.oldest_draft).max_by_key(|age| age.at(now));
+        Summary { everything, versions, latest, unqueued, oldest_draft, skipped, failing: failing.is_some() }
     }
 }
 
@@ -709,6 +718,7 @@ pub(crate) struct Summary {
     /// Every range where files are expected, or that is failing, was listed at or after this instant.
     pub latest: Option<Instant>,
     pub unqueued: Unqueued,
+    pub oldest_draft: Option<Age>,
     pub skipped: u64,
     pub failing: bool,
 }

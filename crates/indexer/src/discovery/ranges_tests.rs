@@ -82,6 +82,7 @@ impl World {
             versions_stopped_at: None,
             drafts: Vec::new(),
             skipped: 0,
+            oldest_draft: None,
             fingerprints: vec![0; page.len()],
             merged_with_ledger: true,
             rest_after,

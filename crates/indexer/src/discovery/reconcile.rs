@@ -107,6 +107,8 @@ pub(super) struct Scanned {
     pub missed_since: Option<Timestamp>,
     pub fingerprints: Vec<u64>,
     pub skipped: u64,
+    /// The age of the oldest draft that will be read if it lasts.
+    pub oldest_draft: Option<Duration>,
     pub drafts: Vec<String>,
     pub merged_with_ledger: bool,
     pub rest_after: Option<String>,
@@ -277,6 +279,7 @@ impl Reconciler {
             merged_with_ledger: seen.is_none(),
             fingerprints,
             skipped: page.skipped.len() as u64,
+            oldest_draft: page.young_drafts.iter().map(|(_, age)| *age).max(),
             drafts: page.drafts,
             rest_after: page.rest_after,
             newest,

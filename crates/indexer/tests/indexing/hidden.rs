@@ -115,3 +115,17 @@ async fn a_dead_transfer_that_has_more_than_its_file_shows_each_line_once() {
         shows(4).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_draft_that_waits_counts_in_the_lag_and_leaves_its_age_to_the_file_that_it_becomes() {
+    let mut cluster = Cluster::of(0).await;
+    cluster.add_node(|config| (config.draft_patience, config.threads) = (Duration::from_hours(1), 0)).await;
+    let folder = add_folder_with(&cluster, &[]).await;
+    let status = || cluster.node().indexer.sources().remove(0);
+    write(&folder.path().join("a.part"), b"a line\n");
+    eventually(async || status().oldest_pending_seconds > Some(3.0)).await;
+    assert!(status().lag.seconds > Some(3.0));
+    fs::rename(folder.path().join("a.part"), folder.path().join("a.log")).unwrap();
+    eventually(async || status().files_pending == 1).await;
+    assert!(status().oldest_pending_seconds > Some(3.0));
+}
