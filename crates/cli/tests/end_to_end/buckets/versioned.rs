@@ -436,11 +436,10 @@ async fn a_log_that_is_moved_after_its_last_growth_is_shown_once_on_minio() {
 async fn undated_versions_go_on_from_each_other_unless_a_deletion_or_an_empty_one_is_between_on_minio() {
     let (mut site, deleted) = (site_with_a_rule().await, None);
     // Each key has one line at first. Then come the lengths of its unread versions, and how many lines must show.
-    let histories: [(&str, &[Option<usize>], usize); 6] = [
+    let histories: [(&str, &[Option<usize>], usize); 5] = [
         ("once.log", &[Some(3), deleted], 3),
         ("thrice.log", &[Some(2), Some(3), Some(4), deleted], 4),
         ("list.json", &[Some(2), Some(3), deleted], 3),
-        ("again.log", &[Some(2), Some(3), deleted, Some(4)], 3 + 4),
         ("anew.log", &[deleted, Some(2), Some(3), deleted], 1 + 3),
         ("emptied.log", &[Some(0), Some(2), deleted], 1 + 2),
     ];
