@@ -12,6 +12,7 @@ The upgrade to 0.5.0 fetched every log, since [six forms had no trace](surveys.m
 | CRLF after a pair | A wrapper, with a backslash or a CR; CloudWatch's envelope with a backslash; or a CR in a block whose records can have several lines. A CR alone would have named every text log from Windows |
 | Azure's envelope | `AdvancedHunting` or `originalEventTimestamp` |
 | A date in an ID | Text or pairs with a time in no usual place |
+| The key of a page's list | A block of JSON that may hold a page and lacks CloudTrail's words. [It is not exact](bugs/key_of_grouped_events_is_lost.md#the-trace) |
 | A long past mention | Such a time, and a line from 14 hours before the file |
 
 A repeated key and a lone CR change only what excuses a line. They change no term, so they hold for all blocks at once and have no trace.

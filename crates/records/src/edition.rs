@@ -66,6 +66,8 @@ impl Edition {
 pub enum Trace {
     /// A block has one text out of each list, as whole words in any case.
     Words(&'static [&'static [&'static str]]),
+    /// A block is framed so, and lacks one of these words.
+    FramedWithout(Framing, &'static [&'static str]),
     /// The ledger says that it has garbled records, or that it ends inside one.
     ReadInPart,
     /// It is framed as JSON, and the ledger counts records of it that lack their time or their fields.
@@ -89,6 +91,8 @@ pub enum Framing {
     CloudWatch,
     /// A record of text may have a line end inside it.
     SeveralLines,
+    /// Its records may be the elements of a page's lists.
+    Page,
 }
 
 /// One trace of one change.
@@ -113,7 +117,10 @@ impl Difference {
     pub fn may_redate(self) -> bool {
         !matches!(
             self.change,
-            Change::JoinedPieces | Change::LongPastMentionsAreGuesses | Change::PairsEndAtCrlf
+            Change::JoinedPieces
+                | Change::KeysOfLists
+                | Change::LongPastMentionsAreGuesses
+                | Change::PairsEndAtCrlf
         )
     }
 }
@@ -272,6 +279,8 @@ changes! {
             Words(&[&["stdout P", "stderr P"]]),
             Words(&[&["log"], &["stream"], &["stdout", "stderr"], &["time"]]),
         ],
+        // CloudTrail's files are framed as pages are, and only their events tell them apart.
+        KeysOfLists => [FramedWithout(Framing::Page, &["eventVersion", "eventSource", "eventName"])],
         LongPastMentionsAreGuesses => [LongPastMention],
         // What a file that stays as it is gets from this is what it had.
         FirstTimes => [],

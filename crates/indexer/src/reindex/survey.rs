@@ -34,6 +34,8 @@ pub(super) fn is_awaited(snapshot: &Snapshot) -> bool {
 /// The words that some changes leave in the index.
 struct Hunt {
     plan: Plan,
+    /// With a framing, it seeks the blocks that are framed so and lack the words.
+    among: Option<Framing>,
     /// The first version of the reading that has those changes.
     reading: u16,
     may_redate: bool,
@@ -69,16 +71,27 @@ pub(super) async fn run(node: &Node) -> Result<(), Error> {
 
 /// For the changes that this version of the reading has brought.
 fn hunts_for(reading: u16) -> impl Iterator<Item = Hunt> {
-    let one_of =
-        |texts: &&[&str]| Expr::any(texts.iter().map(|it| Expr::anywhere(Test::Pattern(Pattern::word(it)))));
-    [false, true].into_iter().filter_map(move |may_redate| {
+    let word = |text: &&str| Expr::anywhere(Test::Pattern(Pattern::word(text)));
+    let one_of = move |texts: &&[&str]| Expr::any(texts.iter().map(word));
+    let by_absence = differences(reading - 1, reading).filter_map(move |it| {
+        let Trace::FramedWithout(framing, words) = it.trace else { return None };
+        let plan = Plan::new(&Expr::all(words.iter().map(word)));
+        Some(Hunt { plan, among: Some(framing), reading, may_redate: it.may_redate() })
+    });
+    let by_presence = [false, true].into_iter().filter_map(move |may_redate| {
         let brought = differences(reading - 1, reading).filter(|it| it.may_redate() == may_redate);
         let words = Vec::from_iter(brought.filter_map(|it| match it.trace {
             Trace::Words(lists) => Some(Expr::all(lists.iter().map(one_of))),
             _ => None,
         }));
-        (!words.is_empty()).then(|| Hunt { plan: Plan::new(&Expr::any(words)), reading, may_redate })
-    })
+        (!words.is_empty()).then(|| Hunt {
+            plan: Plan::new(&Expr::any(words)),
+            among: None,
+            reading,
+            may_redate,
+        })
+    });
+    by_presence.chain(by_absence)
 }
 
 fn differences(earlier: u16, later: u16) -> impl Iterator<Item = Difference> {
@@ -127,9 +140,14 @@ async fn in_segment(
             (SegmentReader::new(Reader::from(node.config.index.clone()), &segment.meta)?, Vec::new());
         for hunt in hunts {
             let mut files = HashMap::new();
-            for blocks in reader.probe(&hunt.plan, &scope).await?.chunks(BLOCKS_AT_ONCE) {
+            let mut sought = reader.probe(&hunt.plan, &scope).await?;
+            if hunt.among.is_some() {
+                sought = reader.probe(&Plan::new(&Expr::all([])), &scope).await?.difference(&sought);
+            }
+            for blocks in sought.chunks(BLOCKS_AT_ONCE) {
                 let rows = reader.blocks(&blocks, &scope).await?;
                 let old = rows.into_iter().map(|row| row.info).filter(|it| is_read_before(it, hunt.reading));
+                let old = old.filter(|it| hunt.among.is_none_or(|framing| is_framed(it, framing)));
                 files.extend(old.map(|info| (info.file.id, info.file)));
             }
             found.push(Vec::from_iter(files.into_values()));
@@ -189,7 +207,7 @@ fn framing_of(trace: Trace, state: &SourceState, entry: &FileEntry) -> Option<Fr
             && Forms(facts.forms).has_all(&["time-elsewhere"]))
         .then_some(Framing::Any),
         Trace::Forms(names, framing) => Forms(facts.forms).has_all(names).then_some(framing),
-        Trace::Words(_) | Trace::Missing(_) => None,
+        Trace::Words(_) | Trace::FramedWithout(..) | Trace::Missing(_) => None,
     }
 }
 

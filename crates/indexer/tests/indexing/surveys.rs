@@ -80,6 +80,8 @@ fn misread_in_format_6() -> Vec<String> {
     vec![
         format!("{}\n", json!({ "time": TIME, "Message": message })),
         format!("{}\n", json!({ "messageType": "DATA_MESSAGE", "logGroup": "g", "logEvents": [event] })),
+        format!("{:#}", json!({ "203.0.113.9": [{ "time": TIME }], "svc_backup": [{ "time": TIME }] })),
+        format!("{}\n", json!({ "203.0.113.9": [{ "time": TIME }] })).repeat(2),
         format!("{} {counted}", counted.len()),
         format!("backfill__2026-01-10T00:00:00+00:00 {TIME} INFO up\n"),
         "purged through 2020-01-01 00:00:00Z by ann\n".into(),

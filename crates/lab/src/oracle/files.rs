@@ -123,8 +123,12 @@ fn read_document(document: &RawValue, reader: &mut Reader<impl FnMut(Found)>) {
     // CloudWatch also says where its events are from.
     let before_events = list.filter(|&at| members[at].0 == "logEvents").unwrap_or(0);
     let mut origin = Vec::new();
-    for (at, (key, value)) in members.iter().enumerate().filter(|(at, _)| Some(*at) != list) {
-        if at < before_events && ["owner", "logGroup", "logStream"].contains(&key.as_str()) {
+    for (at, (key, value)) in members.iter().enumerate() {
+        if Some(at) == list {
+            if key == "value" {
+                reader.aside(r#"{"value":[]}"#);
+            }
+        } else if at < before_events && ["owner", "logGroup", "logStream"].contains(&key.as_str()) {
             let value = serde_json::from_str::<String>(value.get()).ok().filter(|value| !value.is_empty());
             origin.extend(value.map(|value| (key.clone(), value)));
         } else {

@@ -129,6 +129,9 @@ impl Aside {
     pub fn add_to(self, asides: &mut Asides, bytes: &[u8]) {
         let span = match self {
             Self::Text(span) => return asides.add(&[span.of(bytes)]),
+            Self::Key { key, is_of_list } => {
+                return asides.add(&[b"{", key.of(bytes), if is_of_list { b":[]}" } else { b":{}}" }]);
+            }
             Self::Members(span) | Self::EnvelopeMembers(span) => span,
         };
         for (key, member) in members(span.of(bytes)) {

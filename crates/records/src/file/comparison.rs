@@ -8,7 +8,7 @@ use super::bookkeeping::Bookkeeping;
 use super::resume::{Head, Resume};
 use crate::edition::{Change, Edition, Framing};
 use crate::formats::Layout;
-use crate::framing::may_be_batch;
+use crate::framing::{Framer, may_be_batch};
 use crate::record::ports::has_port;
 use crate::record::spaced_bytes::has_spaced_bytes;
 use crate::{Block, BlockReader, OwnedBlock, Parser, Record, section_sums};
@@ -54,12 +54,17 @@ pub fn is_read_before(block: &BlockInfo, version: u16) -> bool {
 
 /// True too if its description is unreadable.
 pub fn is_framed(block: &BlockInfo, framing: Framing) -> bool {
-    let Ok(Resume { head: Head { framer, plain_lines, .. }, .. }) = Resume::decode(&block.resume) else {
+    let Ok(Resume { head: Head { framer, plain_lines, .. }, cuts, .. }) = Resume::decode(&block.resume)
+    else {
         return true;
     };
     match (framing, &framer.layout) {
         (Framing::Any, _) => true,
         (Framing::Json, layout) => layout.is_json(),
+        (Framing::Page, _) => {
+            let later = cuts.iter().filter_map(|cut| cut.framer.as_ref());
+            !plain_lines && Framer::may_meet_page([&framer].into_iter().chain(later))
+        }
         (Framing::CloudWatch, layout) => layout.is_cloudwatch(),
         (Framing::SeveralLines, Layout::Lines { .. }) => framer.line_end == 0 || !plain_lines,
         (Framing::SeveralLines, Layout::Columns(header)) => header.has_quotes() && !plain_lines,

@@ -25,12 +25,12 @@ pub(crate) struct Envelope(
 );
 
 impl Envelope {
-    /// Takes a member as it is written, quotes included.
-    pub fn note(&mut self, key: &[u8], value: &[u8]) {
+    /// Takes a member as it is written, quotes included. False if a value of a key that it [shares](Self::shares) is lost.
+    pub fn note(&mut self, key: &[u8], value: &[u8]) -> bool {
         let position = NAMES.iter().position(|[name, _]| unquoted(key) == Some(name.as_bytes()));
-        if let (Some(position), Some(value)) = (position, unquoted(value).and_then(unescape)) {
-            self.0[position] = value;
-        }
+        let Some(position) = position else { return true };
+        let Some(value) = unquoted(value).and_then(unescape) else { return false };
+        std::mem::replace(&mut self.0[position], value).is_empty()
     }
 
     /// Whether the events have this member as a field. The key is as written.

@@ -59,6 +59,12 @@ impl State {
         !matches!(self, Self::Start | Self::Values | Self::Alone | Self::AmongPages)
     }
 
+    /// By the states at a block's sections. The first document is unknown until a later state shows what it was.
+    pub(super) fn may_meet_page(states: &[Self]) -> bool {
+        states.iter().any(|it| matches!(it, Self::InPage(_) | Self::InPageList(_) | Self::AmongPages))
+            || matches!(states.last(), Some(Self::Start | Self::Alone))
+    }
+
     fn after_page(window: Window<'_>) -> Self {
         if window.edition.has(Change::PagesWithOtherMembers) { Self::AmongPages } else { Self::Start }
     }
@@ -205,7 +211,7 @@ impl State {
         let head = window.up_to(start + ENVELOPE_HEAD_BYTES);
         let mut position = start + 1;
         let (mut is_cloudwatch, mut is_control) = (false, false);
-        let mut envelope = Envelope::default();
+        let (mut envelope, mut is_shared_whole) = (Envelope::default(), true);
         while let Some((key_start, b'"')) = token(head, position)? {
             let is_first = position == start + 1;
             let Some(key_end) = string_end(head, key_start)? else { break };
@@ -238,12 +244,15 @@ impl State {
                     break;
                 }
                 *self = Self::InEnvelope;
-                let members = if key == b"\"logEvents\"" { Aside::EnvelopeMembers } else { Aside::Members };
+                let are_in_events = key == b"\"logEvents\""
+                    && (window.edition.lacks(Change::KeysOfLists)
+                        || is_shared_whole && matches!(token(head, value + 1)?, Some((_, b'{'))));
+                let members = if are_in_events { Aside::EnvelopeMembers } else { Aside::Members };
                 let aside = (!is_first).then(|| members(Span::new(start + 1, position)));
                 return Ok(Some(Advance { layout, aside, ..Advance::skip_to(value + 1) }));
             }
             let Some(value_end) = value_end(head, value)? else { break };
-            envelope.note(key, &head.bytes[value..value_end]);
+            is_shared_whole &= envelope.note(key, &head.bytes[value..value_end]);
             is_cloudwatch |= matches!(key, b"\"messageType\"" | b"\"logGroup\"");
             is_control |=
                 key == b"\"messageType\"" && &head.bytes[value..value_end] == b"\"CONTROL_MESSAGE\"";
@@ -324,7 +333,11 @@ impl State {
                 );
             }
         };
-        Ok(Advance::skip_to(member.value + 1))
+        let is_kept = window.edition.has(Change::KeysOfLists) && !page::is_envelope_key(window, &member);
+        let (key, is_of_list) =
+            (Span::new(member.key.start, member.key.end), self == &Self::InPageList(depth));
+        let aside = is_kept.then_some(Aside::Key { key, is_of_list });
+        Ok(Advance { aside, ..Advance::skip_to(member.value + 1) })
     }
 
     fn give_up_member(

@@ -87,6 +87,11 @@ pub(crate) enum Aside {
     Members(Span),
     /// Likewise, before CloudWatch's events, which have some of them as fields.
     EnvelopeMembers(Span),
+    /// That of a page's list, or of an object around one, with its quotes. It may be data, such as an account's name.
+    Key {
+        key: Span,
+        is_of_list: bool,
+    },
 }
 
 impl Default for Progress {
@@ -493,6 +498,12 @@ impl Framer {
             Layout::Json | Layout::Batch(_) => !self.json.is_in_list(),
             _ => false,
         }
+    }
+
+    /// Whether a page may lie in a block whose sections start with these framers.
+    pub fn may_meet_page<'a>(at_sections: impl Iterator<Item = &'a Self>) -> bool {
+        let states = at_sections.filter(|it| matches!(it.layout, Layout::Json | Layout::Batch(_)));
+        json::State::may_meet_page(&Vec::from_iter(states.map(|it| it.json)))
     }
 
     pub fn is_in_list(&self) -> bool {

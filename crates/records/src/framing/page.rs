@@ -116,7 +116,7 @@ fn is_about_paging(key: &str) -> bool {
 }
 
 /// CloudTrail's and Azure's, which earlier editions frame apart from pages.
-fn is_envelope_key(window: Window<'_>, member: &Member) -> bool {
+pub(super) fn is_envelope_key(window: Window<'_>, member: &Member) -> bool {
     window.edition.has(Change::PagesWithOtherMembers)
         && matches!(&window.bytes[member.key.clone()], b"\"Records\"" | b"\"records\"")
 }

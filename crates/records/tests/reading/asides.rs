@@ -23,7 +23,7 @@ fn text_between_records_is_kept_apart_and_has_their_time() {
         ),
         (
             "{\n \"@odata.context\": \"x\",\n \"value\": [{\"ts\":1774130400},\n{}],\n \"@odata.nextLink\": \"y\"\n}",
-            &[r#"{"@odata.context": "x"}"#, r#"{"@odata.nextLink": "y"}"#],
+            &[r#"{"@odata.context": "x"}"#, r#"{"value":[]}"#, r#"{"@odata.nextLink": "y"}"#],
         ),
         (
             "<?xml version=\"1.0\"?>\n<Events><Event><System><TimeCreated SystemTime='2026-03-21T22:00:00Z'/></System></Event>\n<!-- gap --><Event>\n<System/>\n</Event></Events>",

@@ -5,6 +5,7 @@ mod batches;
 mod client_text;
 mod cut_files;
 mod delivered;
+mod every_word;
 mod expiring_times;
 mod fifth_edition;
 mod first_edition;
