@@ -63,10 +63,12 @@ impl Schedule {
         !self.trends.keeps_rows
     }
 
-    /// The cells by which the row is known again once it has gained lines.
+    /// The cells by which the row is known again once it has gained lines, or its rule or a list has changed.
     pub fn group_of(&self, row: &Row) -> Row {
-        let staying = row.iter().filter(|(column, _)| self.trends.stays(column));
-        staying.map(|(column, value)| (column.clone(), value.clone())).collect()
+        let telling = row.iter().filter(|(column, _)| self.trends.tells_rows_apart(column));
+        let mut group = Row::from_iter(telling.map(|(column, value)| (column.clone(), value.clone())));
+        group.sort_keys();
+        group
     }
 
     /// The first end of a period that is later than this time.

@@ -14,6 +14,8 @@ enum Trend {
 #[derive(Clone, Debug)]
 pub(crate) struct Trends {
     columns: Vec<(String, Trend)>,
+    /// The columns that the rows were made by, unless one has since been dropped or written over.
+    keys: Option<Vec<String>>,
     /// No further line can take a row away.
     pub keeps_rows: bool,
 }
@@ -21,11 +23,12 @@ pub(crate) struct Trends {
 impl Trends {
     pub fn of_rule(text: &str) -> Self {
         let Ok(query) = spoor_query::parse(text) else {
-            return Self { columns: Vec::new(), keeps_rows: false };
+            return Self { columns: Vec::new(), keys: None, keeps_rows: false };
         };
         let staying =
             |names: &mut dyn Iterator<Item = &str>| names.map(|it| (it.to_owned(), Trend::Stays)).collect();
-        let mut this = Self { columns: Vec::new(), keeps_rows: subsearches_only_add(text, &query) };
+        let mut this =
+            Self { columns: Vec::new(), keys: None, keeps_rows: subsearches_only_add(text, &query) };
         match &query.pipeline {
             Pipeline::Lines { fields, .. } | Pipeline::Timeline { fields, .. } => {
                 this.columns = staying(&mut fields.iter().map(|it| it.name()));
@@ -37,11 +40,22 @@ impl Trends {
             Pipeline::Aggregate { aggregate, .. } => this.columns = after(aggregate, |_| Trend::Stays),
             Pipeline::FieldSummary { .. } => this.columns = staying(&mut ["field"].into_iter()),
         }
+        this.take_keys();
         query.pipeline.steps().iter().for_each(|step| this.follow(step));
         this
     }
 
-    pub fn stays(&self, column: &str) -> bool {
+    /// What is computed from the keys adds nothing to them, and changes with a list that it looks up.
+    pub fn tells_rows_apart(&self, column: &str) -> bool {
+        self.keys.as_ref().map_or_else(|| self.stays(column), |keys| has_name(keys, column))
+    }
+
+    fn take_keys(&mut self) {
+        let staying = self.columns.iter().filter(|(_, trend)| *trend == Trend::Stays);
+        self.keys = Some(staying.map(|(name, _)| name.clone()).collect());
+    }
+
+    fn stays(&self, column: &str) -> bool {
         self.of(column) == Trend::Stays
     }
 
@@ -51,6 +65,7 @@ impl Trends {
     }
 
     fn set(&mut self, name: &str, trend: Trend) {
+        self.keys.take_if(|keys| has_name(keys, name));
         self.columns.retain(|(it, _)| it != name);
         self.columns.push((name.to_owned(), trend));
     }
@@ -61,12 +76,14 @@ impl Trends {
             RowOperator::Sort(_) => {}
             RowOperator::Limit(_) => self.keeps_rows = false,
             RowOperator::Fields(kept) => {
+                self.keys.take_if(|keys| !keys.iter().all(|key| has_name(kept, key)));
                 self.columns = kept.iter().map(|it| (it.clone(), self.of(it))).collect()
             }
             RowOperator::Aggregate(aggregate) => {
                 self.keeps_rows &=
                     aggregate.by.iter().all(|it| matches!(it, Key::Value(it) if self.stays(it.name())));
                 self.columns = after(aggregate, |name| self.of(name));
+                self.take_keys();
             }
             RowOperator::Add(addition) => {
                 let stays = addition.inputs().iter().all(|it| self.stays(it.name()));
@@ -99,6 +116,10 @@ impl Trends {
             }
         }
     }
+}
+
+fn has_name(names: &[String], name: &str) -> bool {
+    names.iter().any(|it| it.eq_ignore_ascii_case(name))
 }
 
 /// A sum may have negative values, so it can go either way.
@@ -159,6 +180,8 @@ fn a_row_is_kept_only_if_no_further_line_can_undo_it() {
         (by_user, "where NOT count > 3", false, "user"),
         (by_user, "where s > 3", false, "user"),
         (by_user, "eval who = lower(user), n = count | fields who, n", true, "who"),
+        (by_user, "lookup people by user output office", true, "user"),
+        (by_user, "eval who = lower(user), user = 1", true, "user who"),
         (by_user, "eval count = 0 - count | where count > -3", false, "user"),
         (by_user, "where count > 1 | stats count as users | where users > 9", true, ""),
         (by_user, "stats count as users by m", false, "m"),
@@ -171,7 +194,7 @@ fn a_row_is_kept_only_if_no_further_line_can_undo_it() {
         let query = format!("{start} {rest}");
         let (trends, columns) =
             (Trends::of_rule(&query), spoor_query::parse(&query).unwrap().pipeline.columns());
-        let stay = Vec::from_iter(columns.into_iter().filter(|it| trends.stays(it))).join(" ");
+        let stay = Vec::from_iter(columns.into_iter().filter(|it| trends.tells_rows_apart(it))).join(" ");
         assert_eq!((trends.keeps_rows, &*stay), (keeps_rows, staying), "{query}");
     }
 }

@@ -71,7 +71,12 @@ impl RuleProgress {
         self.owed.last_before(schedule, time)
     }
 
-    pub fn owes(&self, schedule: &Schedule, end: Timestamp) -> bool {
+    /// If this period is owed, so are all that end after this time and before it.
+    pub fn owed_since(&self, end: Timestamp) -> Option<Timestamp> {
+        self.owed.start_of(end)
+    }
+
+    fn owes(&self, schedule: &Schedule, end: Timestamp) -> bool {
         self.owed_before(schedule, TimeRange::at(end).to) == Some(end)
     }
 

@@ -55,7 +55,7 @@ impl Rejudging {
         match self.recut {
             Some((last, window)) if time.to <= last => TimeRange {
                 from: TimeRange::at(time.from).to,
-                to: TimeRange::at(last.min(time.to.plus(window))).to,
+                to: TimeRange::at(last).to.min(time.to.plus(window)),
             },
             _ => TimeRange::at(time.to),
         }

@@ -30,6 +30,11 @@ impl Stretches {
         Some(schedule.end_after(after.max(time)).min(through))
     }
 
+    /// The time after which the stretch begins that has this end.
+    pub fn start_of(&self, end: Timestamp) -> Option<Timestamp> {
+        self.0.iter().find(|(after, through)| *after < end && end <= *through).map(|(after, _)| *after)
+    }
+
     pub fn add(&mut self, after: Timestamp, through: Timestamp) {
         if after < through {
             let met = self.0.partition_point(|it| it.1 < after)..self.0.partition_point(|it| it.0 <= through);

@@ -65,7 +65,9 @@ impl Period<'_> {
         let mut taken = HashSet::<AlertId>::from_iter(earlier.iter().map(|it| it.id));
         let is_excess = |it: &mut Entry| it.counted.period().is_some_and(|it| it.is_excess);
         let had_excess = earlier.extract_if(.., is_excess).count() > 0;
-        let (alerted, mut equals) = (earlier.len(), HashMap::new());
+        // The others are of periods under an earlier schedule, which each had a limit of their own.
+        let is_own = |it: &&Entry| it.counted.period().is_some_and(|it| it.time.to == self.end);
+        let (alerted, mut equals) = (earlier.iter().filter(is_own).count(), HashMap::new());
         let with_id = |found| {
             let first = self.first_id(&found);
             (nth_id(first, *equals.entry(first).and_modify(|count| *count += 1).or_default()), found)

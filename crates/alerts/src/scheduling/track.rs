@@ -203,13 +203,12 @@ impl Track {
         }
     }
 
-    /// A period that is owed has had no verdict under any schedule, so no other's alerts stand for its own.
+    /// A period that is owed takes the place of those that were owed under another schedule, and whose partial answers may
+    /// have alerted. The verdicts from before those do not stand for its own.
     fn ends_alike(&self, schedule: &Schedule, end: Timestamp) -> Option<TimeRange> {
         let (rejudging, from) = (self.progress.rejudging.0.as_ref()?, end.minus(schedule.window));
-        Some(match self.progress.owes(schedule, end) {
-            true => TimeRange::at(end),
-            false => rejudging.ends_alike(TimeRange { from, to: end }),
-        })
+        let from = self.progress.owed_since(end).map_or(from, |since| since.max(from));
+        Some(rejudging.ends_alike(TimeRange { from, to: end }))
     }
 
     /// Begins the search of the next period.

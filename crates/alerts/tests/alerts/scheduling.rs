@@ -313,8 +313,12 @@ type Lines = Arc<Mutex<Vec<(i64, String)>>>;
 
 /// Counts them by user, in a window of so many seconds.
 fn index_of(lines: &Lines, window: i64) -> Arc<Index> {
+    Index::new(rows_in(lines, window))
+}
+
+fn rows_in(lines: &Lines, window: i64) -> Rows {
     let lines = lines.clone();
-    Index::new(move |_, end, _| {
+    Box::new(move |_, end, _| {
         let mut counts = BTreeMap::<String, u64>::new();
         for (_, user) in lines.lock().iter().filter(|(second, _)| (end - window..end).contains(second)) {
             *counts.entry(user.clone()).or_default() += 1;
@@ -475,4 +479,79 @@ async fn the_periods_that_a_fast_clock_has_had_judged_are_judged_again_in_their_
     lines.lock().push((250, "ann".to_owned()));
     wait_until(&cluster, 320).await;
     assert_eq!(node.rows_of("r").await, ["300 ann"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_partial_answers_have_raised_does_not_page_again_under_another_schedule() {
+    for every in [50, 130, 200] {
+        let (cluster, lines) = (Cluster::new(11), Lines::default());
+        let index = index_of(&lines, 100);
+        let node = start(&cluster, "a", &index).await;
+        wait_until(&cluster, 101).await;
+        *index.gap.lock() = Some(GapKind::Lasting);
+        node.add_rules([by_user("r", 100, ">= 1")]).await;
+        lines.lock().extend([(290, "ann".to_owned()), (420, "bob".to_owned())]);
+        wait_until(&cluster, 830).await;
+        node.add_rules([by_user("r", every, ">= 1")]).await;
+        *index.rows.lock() = rows_in(&lines, every.into());
+        *index.gap.lock() = None;
+        seconds(300.0).await;
+        assert_eq!(node.schedule_of("r").await.not_judged, 0);
+        assert_eq!(node.rows_of("r").await, ["300 ann", "500 bob"], "{every}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_a_change_of_schedule_no_alert_of_a_later_time_stands_for_a_late_line() {
+    let (cluster, lines) = (Cluster::new(12), Lines::default());
+    let node = start(&cluster, "a", &index_of(&lines, 100)).await;
+    wait_until(&cluster, 101).await;
+    node.add_rules([by_user("r", 100, ">= 1")]).await;
+    node.land_line(&lines, 450, "ann").await;
+    wait_until(&cluster, 630).await;
+    node.add_rules([by_user("r", 200, ">= 1")]).await;
+    seconds(5.0).await;
+    node.land_line(&lines, 350, "ann").await;
+    seconds(60.0).await;
+    assert_eq!(node.rows_of("r").await, ["400 ann", "500 ann"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_row_is_known_by_its_keys_whatever_their_order_and_whatever_is_computed_from_them() {
+    let cluster = Cluster::new(13);
+    let index = Index::new(|query, end, _| {
+        Ok(match (end, query.contains("team")) {
+            (200, false) => vec![json!({ "user": "ann", "host": "h", "count": 1 })],
+            (200, true) => ["bob", "ann"]
+                .map(|user| json!({ "host": "h", "user": user, "count": 2, "team": "soc" }))
+                .into(),
+            _ => Vec::new(),
+        })
+    });
+    let node = start(&cluster, "a", &index).await;
+    let rule = |rest| format!("id: r\nschedule: 100s\nwindow: 100s\ndelay: 1s\nquery: x | count by {rest}");
+    wait_until(&cluster, 101).await;
+    node.add_rules([rule("user, host")]).await;
+    wait_until(&cluster, 230).await;
+    node.add_rules([rule("host, user | eval team = \"soc\"")]).await;
+    seconds(5.0).await;
+    node.land_line(&Lines::default(), 150, "bob").await;
+    seconds(60.0).await;
+    assert_eq!(node.rows_of("r").await, ["200 ann", "200 bob"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_alerts_of_an_earlier_schedule_s_periods_leave_room_for_a_late_row() {
+    let (cluster, lines) = (Cluster::new(14), Lines::default());
+    let node = start(&cluster, "a", &index_of(&lines, 100)).await;
+    wait_until(&cluster, 101).await;
+    node.add_rules([by_user("r", 100, ">= 1")]).await;
+    lines.lock().extend((0..1_200).map(|it| (if it < 700 { 250 } else { 350 }, format!("u{it}"))));
+    wait_until(&cluster, 630).await;
+    node.add_rules([by_user("r", 200, ">= 1")]).await;
+    seconds(5.0).await;
+    node.land_line(&lines, 350, "ann").await;
+    seconds(60.0).await;
+    let (rows, late) = (node.rows_of("r").await, "400 ann".to_owned());
+    assert!(rows.len() == 1_201 && rows.contains(&late), "{}", rows.len());
 }
