@@ -18,8 +18,13 @@ Fifty-five small files, written in the layouts of common feeds, were added to 0.
 
 - Taking only whole cells lost the address in a table of dates and descriptions, and made the dates its indicators. Descriptions now count where no title says where the indicators are.
 - `user,team` with no `--header` became lines such as `ann,red`. It is now a table with no header, and is reported.
-- A `.csv` of one column and no header loses its first name to the header. Nothing tells it from Spoor's own export, so the name of the file decides, and the reply names the title. A list that has had no header keeps being read so.
+- A `.csv` of one column and no header loses its first name to the header. Nothing tells it from Spoor's own export, so the name of the file decides, and `list add` names the title and exits with 3. A list that has had no header keeps being read so.
 - A row of merged cells above the header became the header in silence. A header with gaps is now passed over or reported.
+
+Two more guesses were wrong, and lost indicators that 0.5.0 had read:
+
+- Beside a known title, names under any other title were left out, to spare victims. That lost `c2` and `domainname` with exit 0. More titles would be one more word list, so the cells decide: a column of nothing but indicators is taken, and such a cell in a mixed column or in JSON is reported. The cost is that a column of nothing but victims' names is taken, as in 0.5.0.
+- An indicator after other words was refused, and with it the lists of nginx and ipset. A line with exactly one now gives it.
 
 A sheet's last row `Total` is a row. Only a list of words could say otherwise.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The envelope was read as a row, whose first value is its key.
 
-**Fix.** A document is no row if it starts with a truth value, or if it is the whole file, starts with a number and has an empty list. One that starts with a text, such as `{"status":"ok","data":[]}`, is still taken for a row.
+**Fix.** A document is no row if it starts with a truth value, or if it is the whole file and has an empty list under a key such as `data`, as `{"status":"ok","data":[]}` does.
 
 **Test.** `an_answer_with_nothing_new_adds_nothing` in `lists/tests/stored_lists/formats.rs`.

@@ -142,7 +142,15 @@ async fn add(new: New, client: &Client) -> Result<ExitCode> {
         .param("max_scan_bytes", new.max_scan)
         .json()
         .await?;
-    let has_left_out = report(&list)?;
+    let mut has_left_out = report(&list)?;
+    // A file's name is weaker evidence than the option.
+    if let Some(title) = list["read_as"]["doubtful_title"].as_str().filter(|_| !new.header) {
+        note(&format!(
+            "The first line, `{title}`, was taken for the header and is no entry. Give --header if that is right. \
+             If it is an entry, put a title above it and give --header."
+        ));
+        has_left_out = true;
+    }
     let has_gaps = new.wait && !wait_for_hunt(&new.name, client).await?;
     Ok(if has_left_out || has_gaps { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })
 }

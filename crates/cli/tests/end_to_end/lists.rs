@@ -267,3 +267,12 @@ async fn a_feed_whose_upload_breaks_off_at_a_line_s_end_changes_nothing() {
         assert_eq!(user.json(&["list", "list"]).await[0]["entries"], 3);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_word_that_only_the_files_name_makes_a_header_is_named() {
+    let user = User::new().await;
+    let file = user.write("tools.csv", "mimikatz\nrubeus\n");
+    let ran = user.run(&["list", "add", "tools", &file]).await;
+    assert!(ran.code == 3 && ran.err.contains("`mimikatz`"), "{}", ran.err);
+    user.ok(&["list", "add", "tools", &file, "--header"]).await;
+}

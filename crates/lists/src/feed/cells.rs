@@ -1,9 +1,11 @@
 //! What one cell of a table, or one member of an object, gives.
 
-use spoor_query::shapes::{Role, is_lookalike, is_rounded_by_a_sheet, tidy, without_folder};
+use spoor_query::shapes::{
+    Role, has_usual_ending, is_file_name, is_lookalike, is_rounded_by_a_sheet, tidy, without_folder,
+};
 use spoor_query::{Indicator, Target, refang};
 
-use super::piece::Piece;
+use super::piece::{Piece, cut};
 use super::stix;
 use super::value::{Read, Run, key, parse};
 
@@ -27,6 +29,8 @@ pub(super) enum Use {
     ByShape,
     /// A name or a URL here is more likely a victim's or a source's.
     AddressesAndHashes,
+    /// The same, though nothing says so. A cell that is a name or a URL is reported.
+    Unsure,
     LeftOut,
 }
 
@@ -39,9 +43,39 @@ impl Use {
             Role::Listed => Self::Indicators,
             Role::File => Self::FileNames,
             Role::Other if !is_beside || names_a_kind(title) => Self::ByShape,
+            Role::Other => Self::Unsure,
             _ => Self::AddressesAndHashes,
         }
     }
+
+    /// A column of nothing but indicators is one of indicators, unless its title says otherwise.
+    pub fn in_view_of<'a>(self, cells: impl Iterator<Item = &'a str>) -> Self {
+        if self != Self::Unsure {
+            return self;
+        }
+        let (mut filled, mut plain) = (0, 0);
+        for cell in cells.map(str::trim).filter(|it| !is_blank(it)) {
+            let Some(run) = Run::first_in(cell).filter(Run::is_all) else { return self };
+            filled += 1;
+            plain += usize::from(run.indicators.iter().flatten().any(is_plainly_one));
+        }
+        if 2 * plain > filled { Self::ByShape } else { self }
+    }
+}
+
+/// A family of malware, such as `win.qakbot`, has the shape of a host's name too.
+fn is_plainly_one(it: &Indicator) -> bool {
+    it.target.kind() != "domain" || has_usual_ending(&it.text)
+}
+
+fn is_plainly_listed(cell: &str) -> bool {
+    cell.contains('.')
+        && Run::first_in(cell)
+            .is_some_and(|run| run.is_all() && run.indicators.iter().flatten().any(is_plainly_one))
+}
+
+fn is_blank(cell: &str) -> bool {
+    !cell.contains(char::is_alphanumeric) || BLANKS.iter().any(|it| it.eq_ignore_ascii_case(cell))
 }
 
 /// Whether one of its words is a title of indicators, as in `c2_domain`, `DomainName` and `DNSDomain`.
@@ -65,10 +99,17 @@ pub(super) struct Cell<'a> {
 
 /// Adds the entries of one row. `is_untitled` says that no title tells where its indicators are.
 pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<'a>>, is_untitled: bool) {
-    let (first, mut names) = (piece.entries.len(), Vec::new());
+    let (first, mut names, mut doubts) = (piece.entries.len(), Vec::new(), Vec::new());
     for cell in cells.filter(|it| !it.text.is_empty()) {
         let own = piece.entries.len();
         let is_whole_key = add_indicators(piece, &cell, is_untitled);
+        if cell.usage == Use::Unsure
+            && piece.entries.len() == own
+            && piece.warning.is_none()
+            && is_plainly_listed(cell.text)
+        {
+            doubts.push((cell.title, cell.text));
+        }
         if cell.usage == Use::FileNames || cell.usage == Use::Chosen && Role::of(cell.title) == Role::File {
             names.extend(own..piece.entries.len());
         }
@@ -79,6 +120,15 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
             let at = add_key(piece, own, cell.text);
             piece.untitled_keys.extend(is_untitled.then_some(at));
         }
+    }
+    // A row may repeat its indicator, or the host of its URL.
+    let is_repeat = |text| piece.entries[first..].iter().any(|it| it.is_indicator && it.text.contains(text));
+    if let Some((title, text)) = doubts.into_iter().take(MOST_MENTIONS).find(|&(_, text)| !is_repeat(text)) {
+        piece.warn(format_args!(
+            "has `{}` under `{}`, which was not taken for an indicator. Give --column for each column of indicators",
+            cut(text, 40),
+            cut(title, 40)
+        ));
     }
     // `svchost.exe` beside a hash says what that file was called, and not that every file of the name is bad.
     if !names.is_empty() && piece.has_hash(first) {
@@ -125,9 +175,8 @@ fn add_indicators(
     is_untitled: bool,
 ) -> bool {
     let text = text.trim();
-    let is_blank = !text.contains(char::is_alphanumeric)
-        || usage != Use::Chosen && BLANKS.iter().any(|it| it.eq_ignore_ascii_case(text));
-    if is_blank || usage == Use::LeftOut {
+    let is_empty = if usage == Use::Chosen { !text.contains(char::is_alphanumeric) } else { is_blank(text) };
+    if is_empty || usage == Use::LeftOut {
         return true;
     }
     if matches!(usage, Use::Chosen | Use::Indicators | Use::ByShape) && stix::add_pattern(piece, text) {
@@ -140,8 +189,18 @@ fn add_indicators(
             piece.reject(text, "a spreadsheet has rounded this number; save its column as text");
         }
         Use::Chosen | Use::Indicators => match run {
+            // A path that has not come to its file's name goes on after the space.
+            Some(run)
+                if url_before_words(&run).is_some_and(|url| !is_file_name(url)) && is_file_name(text) =>
+            {
+                piece.add(parse(&text.replace(' ', "%20")), is_key);
+            }
             Some(run) if run.comes_first() || is_name_of_its_hash(&run) => {
                 piece.narrowing += u64::from(!run.comes_first());
+                if url_before_words(&run).is_some() {
+                    piece
+                        .warn(format_args!("has a URL that was ended at a space. Write `%20` if it goes on"));
+                }
                 // A cell may list several keys, but a part of one value is none.
                 let (is_all, are_several) = (run.is_all(), run.indicators.len() > 1);
                 for read in run.indicators {
@@ -187,6 +246,18 @@ fn add_indicators(
         }
     }
     true
+}
+
+/// The URL that a cell starts with, if it has a path, and a space and no further indicator follow it.
+fn url_before_words<'a>(run: &'a Run<'_>) -> Option<&'a str> {
+    let [Ok(url)] = &run.indicators[..] else { return None };
+    let is_cut = url.target.kind() == "url"
+        && run.before.is_empty()
+        && run.after.starts_with(' ')
+        && !run.is_all()
+        && url.text.rsplit("://").next().is_some_and(|it| it.contains('/'))
+        && Run::first_in(run.after).is_none();
+    is_cut.then_some(&url.text)
 }
 
 /// MISP joins the two with a bar.

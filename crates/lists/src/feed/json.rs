@@ -196,12 +196,14 @@ impl Place {
             }
         }
         let has_nested_keys = piece.entries[first..].iter().any(|it| it.is_key);
-        let has_listed = has_nested_keys
-            || values.iter().any(|(_, place, _, is_text)| place.role == Role::Listed && *is_text);
-        // An answer with nothing new, such as `{"more":false}` or `{"count":0,"results":[]}`, is no row.
-        let is_envelope = values.first().is_some_and(|(_, _, text, is_text)| {
-            !is_text && (has_empty_list || self.depth == 0 && text.parse::<bool>().is_ok())
-        });
+        let has_own_listed =
+            values.iter().any(|(_, place, _, is_text)| place.role == Role::Listed && *is_text);
+        let has_listed = has_nested_keys || has_own_listed;
+        // An answer with nothing new, such as `{"more":false}` or `{"status":"ok","data":[]}`, is no row.
+        let is_envelope = has_empty_list
+            || values.first().is_some_and(|(_, _, text, is_text)| {
+                !is_text && self.depth == 0 && text.parse::<bool>().is_ok()
+            });
         let is_keyed_by_first = self.is_list
             && !is_envelope
             && !has_chosen
@@ -212,6 +214,8 @@ impl Place {
         let cells = values.iter().enumerate().map(|(at, (key, place, text, is_text))| {
             let usage = match place.usage(has_listed, context) {
                 Use::Chosen => Use::Chosen,
+                // What stands around a list says where it comes from.
+                Use::Unsure if *is_text && !has_own_listed => Use::AddressesAndHashes,
                 usage if *is_text => usage,
                 _ => Use::LeftOut,
             };

@@ -88,6 +88,16 @@ impl Layout {
         }
     }
 
+    /// The title of the only column, if nothing but its place tells it from the entries below it.
+    pub fn doubtful_title(&self, options: &FeedOptions) -> Option<String> {
+        let [title] = &self.titles[..] else { return None };
+        let is_above_values = !self.sample.is_empty()
+            && self.sample.iter().all(|it| it.cells.first().is_some_and(|it| is_typed(it)));
+        let is_shown =
+            self.is_evident || is_above_values || is_telling(title, options) || Role::of(title) == Role::File;
+        (!is_shown).then(|| cut(title, 100))
+    }
+
     /// Whether several lines have as many cells, with nothing to tell a header or an entry by.
     fn is_plain_cells(&self, text: &str) -> bool {
         let first_line = &text[self.start..][..length_of_line(&text[self.start..])];
@@ -95,6 +105,8 @@ impl Layout {
             && self.width() > 1
             && self.is_even()
             && !first_line.contains(", ")
+            // As in `deny 203.0.113.9;`.
+            && self.sample.iter().all(|it| Run::first_in(&it.cells[0]).is_none())
             && self.sample.iter().all(|it| !it.cells.iter().any(|cell| starts_with_a_value(cell)))
     }
 
@@ -226,7 +238,6 @@ impl Layout {
             return Some(row);
         }
         let first = &self.sample.first()?.cells;
-        let is_typed = |cell: &str| starts_with_a_value(cell) || cell.parse::<f64>().is_ok();
         let differs = self.above_values(0).any(|(title, cell)| {
             title.contains(char::is_alphabetic) && !is_typed(title) && cell.is_some_and(is_typed)
         });
@@ -284,6 +295,10 @@ fn is_chosen(title: &str, options: &FeedOptions) -> bool {
 fn is_telling(title: &str, options: &FeedOptions) -> bool {
     let is_known = Role::of(title) == Role::Listed || End::of(title).is_some() && !title.contains(['.', '@']);
     is_chosen(title, options) || is_known && (!title.contains('.') || is_field_name(title))
+}
+
+fn is_typed(cell: &str) -> bool {
+    starts_with_a_value(cell) || cell.parse::<f64>().is_ok()
 }
 
 fn starts_with_a_value(cell: &str) -> bool {

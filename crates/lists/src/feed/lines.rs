@@ -1,6 +1,6 @@
 //! Text with one entry a line, as block lists and hosts files have it.
 
-use spoor_query::shapes::{SINKS, is_file_name, is_only_layout, is_verbatim, ranges_in, tidy};
+use spoor_query::shapes::{SINKS, is_file_name, is_lookalike, is_only_layout, is_verbatim, ranges_in, tidy};
 use spoor_query::text::{Network, parse_address};
 
 use super::cells::names_a_kind;
@@ -46,10 +46,17 @@ pub(super) fn read(piece: &mut Piece, line: &str) {
         piece.add(parse(rule.split('$').next().unwrap_or(rule).trim_end_matches(['^', '|'])), true);
     } else if line.split_once("##").is_some_and(|(site, _)| shaped(site).is_some()) {
         piece.pass_over("page elements", line);
+    } else if is_snort_rule(line) {
+        piece.reject(line, "it is a rule of Snort or Suricata; list its indicators, one a line");
     } else if !stix::add_pattern(piece, line) {
         add_entry(piece, line);
     }
     piece.end_line(first, line);
+}
+
+/// An action, a protocol, two ends with their ports and an arrow between, and options in brackets.
+fn is_snort_rule(line: &str) -> bool {
+    line.ends_with(')') && matches!(line.split_whitespace().nth(4), Some("->" | "<>"))
 }
 
 fn add_entry(piece: &mut Piece, line: &str) {
@@ -74,10 +81,15 @@ fn add_entry(piece: &mut Piece, line: &str) {
         && (label.contains(' ') || !names_a_kind(label))
         && !run.before.trim_end_matches([' ', '"']).ends_with([',', ';', '|', '\t', ':'])
     {
-        return piece.reject(
-            line,
-            "it has an indicator among other words; give that alone, or write `text:` before the line",
-        );
+        let is_alone = matches!(&run.indicators[..], [Ok(it)] if it.target.kind() != "domain" || !is_lookalike(&it.text))
+            && Run::first_in(run.after).is_none();
+        if !is_alone {
+            return piece.reject(
+                line,
+                "it has no single indicator among its words; give each a line, or write `text:` before the line",
+            );
+        }
+        piece.pass_over("remarks", run.before.trim());
     }
     if run.after.contains(char::is_alphanumeric) {
         piece.pass_over("remarks", run.after.trim_start_matches(DELIMITERS).trim());
@@ -115,7 +127,13 @@ pub(super) fn add_ranges(piece: &mut Piece, text: &str, are_keys: bool) {
 
 fn without_comment(line: &str) -> &str {
     let marks = [" # ", "\t#", " ; ", " // "].into_iter().filter_map(|mark| line.find(mark));
-    &line[..marks.min().unwrap_or(line.len())]
+    // `#` is no part of a name or a hash, though it may be of a URL or of a guest's account.
+    let tight = line.split_once('#').filter(|(first, rest)| {
+        !rest.split(' ').next().is_some_and(|it| it.contains('@'))
+            && !first.contains(char::is_whitespace)
+            && matches!(shaped(first), Some(Ok(it)) if matches!(it.target.kind(), "domain" | "hash" | "network"))
+    });
+    &line[..marks.chain(tight.map(|(first, _)| first.len())).min().unwrap_or(line.len())]
 }
 
 /// What follows an address that leads nowhere, or one of those that every system's file has.

@@ -67,6 +67,8 @@ pub struct Format {
     pub kind: &'static str,
     pub encoding: &'static str,
     pub delimiter: Option<char>,
+    /// The header of a table of one column, if it looks like one more entry.
+    pub doubtful_title: Option<String>,
 }
 
 enum Kind {
@@ -88,6 +90,7 @@ pub(crate) struct Reader<R> {
     pub versions: Versions,
     /// Where the start of the file could be read in another way.
     warnings: Vec<String>,
+    doubtful_title: Option<String>,
 }
 
 /// All entries of a small file, for where there is no node.
@@ -117,6 +120,7 @@ impl<R: BufRead + Seek> Reader<R> {
             takes_keys: None,
             versions,
             warnings,
+            doubtful_title: None,
         };
         reader.settle()?;
         reader.text.consume(reader.start);
@@ -155,6 +159,7 @@ impl<R: BufRead + Seek> Reader<R> {
         }
         if let Some(layout) = Layout::of(self.text.unread(), &self.options) {
             let table = Table::new(&layout, &self.options.columns);
+            self.doubtful_title = layout.doubtful_title(&self.options);
             self.has_objects = table.may_have_objects;
             (self.start, self.warnings) = (layout.start, layout.warnings);
             self.kind = Kind::Table(Box::new((Records::new(layout.delimiter), table)));
@@ -176,7 +181,12 @@ impl<R: BufRead + Seek> Reader<R> {
     /// Its encoding is known once all has been read.
     pub fn format(&self) -> Format {
         let delimiter = if let Kind::Table(it) = &self.kind { Some(it.0.delimiter.into()) } else { None };
-        Format { kind: self.kind_name(), encoding: self.text.encoding, delimiter }
+        Format {
+            kind: self.kind_name(),
+            encoding: self.text.encoding,
+            delimiter,
+            doubtful_title: self.doubtful_title.clone(),
+        }
     }
 
     pub fn warnings(&self) -> impl Iterator<Item = String> {

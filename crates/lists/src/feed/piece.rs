@@ -134,6 +134,11 @@ impl Piece {
         }
     }
 
+    /// Of the line that is being read.
+    pub(super) fn warn(&mut self, doubt: std::fmt::Arguments<'_>) {
+        self.warning.get_or_insert_with(|| format!("Line {} {doubt}.", self.line));
+    }
+
     pub(super) fn pass_over(&mut self, column: &str, text: &str) {
         let column = &column[..column.floor_char_boundary(40)];
         if self.passed_over.len() < MOST_NAMED && !self.passed_over.contains_key(column) {

@@ -60,7 +60,8 @@ impl Table {
             };
             match chosen {
                 [] => Column {
-                    usage: Use::of(title(at), Role::of(title(at)), has_listed),
+                    usage: Use::of(title(at), Role::of(title(at)), has_listed)
+                        .in_view_of(sample.iter().filter_map(|it| it.cells.get(at)).map(String::as_str)),
                     is_key: at == first,
                     name,
                 },
@@ -114,10 +115,9 @@ impl Table {
                 "it reads as the header of another table; give each table a file of its own",
             );
         }
-        if !self.titles.is_empty() && record.filled() > self.titles.len().max(1) && piece.warning.is_none() {
-            piece.warning = Some(format!(
-                "Line {} has more cells than the header has titles, so they may be in the wrong columns. Put quotes around a cell that holds `{}`.",
-                piece.line,
+        if !self.titles.is_empty() && record.filled() > self.titles.len().max(1) {
+            piece.warn(format_args!(
+                "has more cells than the header has titles, so they may be in the wrong columns. Put quotes around a cell that holds `{}`",
                 char::from(self.delimiter).escape_default()
             ));
         }

@@ -46,7 +46,7 @@ async fn a_table_has_one_header_and_every_other_record_is_a_row() {
         ("Weekly report,,\n,,\nip,actor,seen\n203.0.113.9,bear,today\n", "203.0.113.9"),
         ("ip,note\n203.0.113.9,\"5 inch\n203.0.113.10,x\n", "203.0.113.10¦203.0.113.9"),
         (
-            "id,url,target\n1,https://a.example/#ann@corp.example,Amazon.com\n",
+            "id,url,reference\n1,https://a.example/#ann@corp.example,https://b.example/c\n",
             "https://a.example/#ann@corp.example",
         ),
         ("ip,c2_domain,note\n203.0.113.9,a.example,imitates b.example\n", "203.0.113.9¦a.example"),
@@ -100,7 +100,11 @@ async fn what_is_ambiguous_is_named() {
         (table(), "evil.ninja,x\nbad.example,y\n", "may be a row"),
         (table(), "Details,,Values\nuser,team,cost\nann,red,2\n", "no title"),
         (watched(), "user,team\nann,red\n", "--header"),
-        (watched(), "a.example\nIt calls b.example daily\n", "among other words"),
+        (watched(), "a.example\nIt calls b.example and c.example\n", "no single indicator"),
+        (watched(), "a.example\nalert udp any any -> 203.0.113.9 53 (sid:1;)\n", "Snort"),
+        (table(), "url,target\nhttp://a.example/b,Other\nhttp://a.example/c,Amazon.com\n", "under `target`"),
+        (watched(), r#"[{"ip":"203.0.113.9","c2":"a.example"}]"#, "under `c2`"),
+        (table(), "url,tag\nhttp://a.example/my files,x\n", "%20"),
         (watched(), "a.example\nTeam #4\n", "remark"),
         (watched(), "{\"ip\":\"10.0.0.1\"}\n{\"ip\":10.0.0.2}\n", "broken"),
     ] {
@@ -182,12 +186,60 @@ async fn the_kind_beside_a_name_is_no_title() {
 async fn a_title_or_a_label_names_its_kind_in_any_of_its_words() {
     let cases = [
         (
-            "ip,DomainName,C2URL,VictimName\n,a.example,http://b.example/c,d.example\n203.0.113.9,,,\n",
+            "ip,DomainName,C2URL\n,a.example,http://b.example/c\n203.0.113.9,,\n",
             "203.0.113.9¦a.example¦http://b.example/c",
         ),
         ("ExitAddress 203.0.113.9 2026-01-01 01:00:00\nDomain - a.example\n", "203.0.113.9¦a.example"),
     ];
     assert_clear(&watched(), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_column_of_nothing_but_indicators_is_taken_whatever_its_title() {
+    let cases = [
+        (
+            "ip,c2,port\n203.0.113.9,a.example,443\n203.0.113.10,n/a,80\n",
+            "203.0.113.10¦203.0.113.9¦a.example",
+        ),
+        (
+            "ipaddress,domainname,senderemail\n203.0.113.9,a.example,e@b.example\n",
+            "203.0.113.9¦a.example¦e@b.example",
+        ),
+        ("ioc,malware,reference\na.example,win.qakbot,https://b.example/c\n", "a.example"),
+    ];
+    assert_clear(&table(), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_with_one_indicator_among_its_words_gives_that() {
+    let named = format!("evil.exe {MD5}\n");
+    let cases = [
+        ("deny 203.0.113.9;\ndeny 198.51.100.0/24;\n", "198.51.100.0/24¦203.0.113.9"),
+        ("add bad 203.0.113.9\nadd bad 203.0.113.10 timeout 60\n", "203.0.113.10¦203.0.113.9"),
+        (&*named, MD5),
+        ("a.example#phishing\nb.example#seen twice\n", "a.example¦b.example"),
+        ("ann_corp.example#EXT#@tenant.example\n", "ann_corp.example#EXT#@tenant.example"),
+    ];
+    assert_clear(&watched(), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_url_goes_on_to_the_name_of_its_file() {
+    let file = "url,tag\nhttp://a.example/Invoice 2024.exe,x\n";
+    assert_clear(&table(), &[(file, "http://a.example/Invoice%202024.exe")]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_title_that_looks_like_an_entry_is_named() {
+    for (file, doubt) in [
+        ("mimikatz\nrubeus\n", Some("mimikatz")),
+        ("mimikatz\nrubeus\na.example\n", Some("mimikatz")),
+        ("mutex\nrubeus\n", None),
+        ("c2\na.example\n", None),
+        ("user,team\nann,red\n", None),
+    ] {
+        assert_eq!(read(&table(), file).await.1.read_as.doubtful_title.as_deref(), doubt, "{file}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -231,7 +283,12 @@ async fn an_answer_with_nothing_new_adds_nothing() {
     let rig = Rig::start(Limits::default()).await;
     rig.add(&watched(), "a.example\n").await.unwrap();
     let appended = Update { append: true, ..watched() };
-    for answer in [r#"{"more":false}"#, r#"{"more":false,"objects":[]}"#, r#"{"count":0,"results":[]}"#] {
+    for answer in [
+        r#"{"more":false}"#,
+        r#"{"more":false,"objects":[]}"#,
+        r#"{"count":0,"results":[]}"#,
+        r#"{"status":"ok","data":[]}"#,
+    ] {
         assert_eq!(rig.add(&appended, answer).await.unwrap().added, 0, "{answer}");
     }
     assert_eq!(rig.add(&appended, r#"{"port":4444,"tags":[]}"#).await.unwrap().added, 1);
