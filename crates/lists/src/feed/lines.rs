@@ -81,7 +81,9 @@ fn add_entry(piece: &mut Piece, line: &str) {
         && (label.contains(' ') || !names_a_kind(label))
         && !run.before.trim_end_matches([' ', '"']).ends_with([',', ';', '|', '\t', ':'])
     {
-        let is_alone = matches!(&run.indicators[..], [Ok(it)] if it.target.kind() != "domain" || !is_lookalike(&it.text))
+        // One in brackets is a part of a longer value, as in a user agent.
+        let is_alone = run.before.rfind('(') <= run.before.rfind(')')
+            && matches!(&run.indicators[..], [Ok(it)] if it.target.kind() != "domain" || !is_lookalike(&it.text))
             && Run::first_in(run.after).is_none();
         if !is_alone {
             return piece.reject(

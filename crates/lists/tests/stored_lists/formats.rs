@@ -101,6 +101,7 @@ async fn what_is_ambiguous_is_named() {
         (table(), "Details,,Values\nuser,team,cost\nann,red,2\n", "no title"),
         (watched(), "user,team\nann,red\n", "--header"),
         (watched(), "a.example\nIt calls b.example and c.example\n", "no single indicator"),
+        (watched(), "a.example\nsqlmap/1.7 (https://b.example)\n", "no single indicator"),
         (watched(), "a.example\nalert udp any any -> 203.0.113.9 53 (sid:1;)\n", "Snort"),
         (table(), "url,target\nhttp://a.example/b,Other\nhttp://a.example/c,Amazon.com\n", "under `target`"),
         (watched(), r#"[{"ip":"203.0.113.9","c2":"a.example"}]"#, "under `c2`"),
