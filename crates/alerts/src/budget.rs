@@ -18,6 +18,18 @@ pub(crate) struct Budget {
 /// Given back when dropped.
 pub(crate) type Room = OwnedSemaphorePermit;
 
+/// Fetching and unpacking have a budget each, so that what is fetched can always be unpacked.
+pub(crate) struct ReadingRoom {
+    pub fetching: Budget,
+    pub unpacking: Budget,
+}
+
+impl ReadingRoom {
+    pub fn new(bytes: usize) -> Self {
+        Self { fetching: Budget::new(bytes / 2), unpacking: Budget::new(bytes / 2) }
+    }
+}
+
 impl Budget {
     pub fn new(bytes: usize) -> Self {
         let for_small = (bytes / PARTS).max(SMALL_CLAIM_BYTES);

@@ -14,8 +14,8 @@ use spoor_store::{ReadError, Reader, Store, object_path, put_immutable};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::batch::ReadingRoom;
 use crate::budget::Budget;
+use crate::budget::ReadingRoom;
 use crate::error::{AlertsError, Result};
 use crate::patience::{LOOK_AGAIN_AFTER, Patience};
 

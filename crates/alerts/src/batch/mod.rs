@@ -37,7 +37,7 @@ pub use self::period::{FoundLine, PeriodAnswer};
 pub use self::recorded::{Ceded, Claim, FormerNames, Lineage, Part, Recorded};
 pub(crate) use self::reframed::MatchedTexts;
 pub(crate) use self::revision::{ERASED, add_appendix, erase_lines};
-pub(crate) use self::room::{Opened, ReadingRoom};
+pub(crate) use self::room::Opened;
 pub(crate) use self::salvage::leave_traces;
 pub(crate) use self::sighting::{FirstSighting, Sighting};
 use self::topics::Topics;

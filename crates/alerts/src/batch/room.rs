@@ -6,7 +6,7 @@ use bytes::Bytes;
 use spoor_model::ObjectKind;
 
 use super::{Section, SectionRef};
-use crate::budget::{Budget, Room};
+use crate::budget::{ReadingRoom, Room};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute, unpack};
 
@@ -17,12 +17,6 @@ const BYTES_PER_ENTRY: usize = 500;
 /// So little takes less time than the way to another thread.
 const UNPACKED_IN_PLACE_BYTES: usize = 64 << 10;
 
-/// Fetching and unpacking have a budget each, so that what is fetched can always be unpacked.
-pub(crate) struct ReadingRoom {
-    fetching: Budget,
-    unpacking: Budget,
-}
-
 /// An unpacked section, with the room that it takes.
 pub(crate) struct Opened {
     section: Section,
@@ -30,10 +24,6 @@ pub(crate) struct Opened {
 }
 
 impl ReadingRoom {
-    pub fn new(bytes: usize) -> Self {
-        Self { fetching: Budget::new(bytes / 2), unpacking: Budget::new(bytes / 2) }
-    }
-
     /// To be held from before the sections are fetched until they have been opened.
     pub async fn for_frames<'a>(&self, sections: impl IntoIterator<Item = &'a SectionRef>) -> Room {
         let bytes = sections.into_iter().map(SectionRef::stored_bytes).sum();

@@ -11,16 +11,13 @@ use spoor_model::Level;
 use super::Request;
 use super::context::Context;
 use super::news::News;
+use super::shown::LINE_CHARS;
 use crate::ListedAlert;
 use crate::destination::Secrets;
 use crate::destination::aside::Stretch;
 
-pub(super) const SAMPLES: usize = 3;
-pub(super) const LISTED_IDS: usize = 50;
 const SLACK_SECTION_CHARS: usize = 3_000;
 const PAGERDUTY_SUMMARY_CHARS: usize = 1_024;
-/// No other text is shown at greater length.
-pub(super) const LINE_CHARS: usize = 1_500;
 const PROSE_CHARS: usize = 500;
 
 pub(super) struct Digest<'a> {

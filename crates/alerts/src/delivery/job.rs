@@ -9,11 +9,12 @@ use tokio::sync::Semaphore;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::context::Context;
-use super::digest::{Digest, SAMPLES};
-use super::excerpt::{Excerpt, without_log_text};
+use super::digest::Digest;
+use super::excerpt::Excerpt;
 use super::news::News;
 use super::reading::TurnReader;
 use super::schedule::{Allowance, Fault, Form, LastRequest, Queue};
+use super::shown::{SAMPLES, without_log_text};
 use super::turn::{ALERTS_PER_TURN, Turn};
 use super::{Outcome, Request, Sender, webhook};
 use crate::budget::Room;

@@ -15,6 +15,7 @@ mod recheck;
 mod refusal;
 mod request;
 mod schedule;
+mod shown;
 mod silence;
 mod throttle;
 mod turn;

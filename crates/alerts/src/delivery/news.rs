@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::digest::{LISTED_IDS, SAMPLES};
-use super::excerpt::abridged;
+use super::shown::{LISTED_IDS, SAMPLES, abridged};
 use crate::ListedAlert;
 use crate::destination::announced::{Announced, Grouped};
 

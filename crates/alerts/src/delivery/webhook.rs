@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::Request;
 use super::context::Context;
 use super::digest::prose;
-use super::excerpt::{abridged, without_log_text};
+use super::shown::{abridged, without_log_text};
 use crate::ListedAlert;
 use crate::destination::Secrets;
 

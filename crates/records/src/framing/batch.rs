@@ -190,7 +190,7 @@ pub(crate) fn may_be_batch(bytes: &[u8]) -> bool {
 
 /// The batch around what an earlier edition took for a page's element, if that is a resource or a scope of OTLP, or a table of results.
 pub(crate) fn batch_around(element: &[u8]) -> Option<Vec<u8>> {
-    let is_batch = |text: &[u8]| matches!(kind_of(super::json::whole(text), 0), Ok(Some(_)));
+    let is_batch = |text: &[u8]| matches!(kind_of(super::whole(text), 0), Ok(Some(_)));
     let inside =
         |text: Vec<u8>, level: &Level| [b"{\"", level.list[0].as_bytes(), b"\":[", &text, b"]}"].concat();
     let members: serde_json::Map<_, _> =

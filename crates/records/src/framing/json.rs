@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::json_tokens::{Member, container, member, skip, string_end, token, value_end};
 use super::page::{self, Role, Surroundings, Verdict};
-use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window, batch, broken};
+use super::{Advance, Aside, BYTE_ORDER_MARK, NeedMore, Window, batch, broken, whole};
 use crate::edition::{Change, Edition};
 use crate::formats::{Envelope, Layout};
 use crate::text::Span;
@@ -360,10 +360,6 @@ impl State {
         }
         Ok(Advance { is_plain_line: false, ..step })
     }
-}
-
-pub(super) fn whole(bytes: &[u8]) -> Window<'_> {
-    Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default(), unclosed: None }
 }
 
 /// Passes over `spaces`, and over what else joins documents: a zero, RFC 7464's separator, a backslash and an `n`.

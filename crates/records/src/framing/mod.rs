@@ -157,6 +157,11 @@ impl Advance {
     }
 }
 
+/// A window on a text that is all there.
+fn whole(bytes: &[u8]) -> Window<'_> {
+    Window { bytes, is_whole: true, line_end: b'\n', edition: Edition::default(), unclosed: None }
+}
+
 impl Window<'_> {
     /// Fails unless what is at hand is all there is.
     fn require_whole(self) -> Result<(), NeedMore> {
@@ -331,7 +336,7 @@ impl Framer {
             is_unnamed_table: false,
         };
         let text = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
-        if format.map_or_else(|| azure_flow::starts_file(json::whole(text)), |it| it == formats::AZURE_FLOW) {
+        if format.map_or_else(|| azure_flow::starts_file(whole(text)), |it| it == formats::AZURE_FLOW) {
             return plain(Layout::AzureFlows(Default::default()));
         }
         let is_laid_out = |line| log_format.is_some_and(|it| it.fits(line)) && !formats::starts_json(line);

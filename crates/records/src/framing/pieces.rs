@@ -81,7 +81,7 @@ impl<'a> Entry<'a> {
         // Shippers write the same members with no line end at all, so the length counts too. Docker replaces each byte of a
         // character that it has cut.
         let is_full = (log.chars().count()..=log.len()).contains(&DOCKER_PIECE_BYTES);
-        let text = quote + 1..string_end(super::json::whole(line), quote).ok()?? - 1;
+        let text = quote + 1..string_end(super::whole(line), quote).ok()?? - 1;
         let is_piece = is_full && !log.ends_with('\n');
         matches!(stream, "stdout" | "stderr").then_some(Self {
             line,
