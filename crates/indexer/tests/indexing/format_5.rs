@@ -110,14 +110,21 @@ async fn lines_that_expired_by_a_mention_come_back_before_their_gap_ends_and_bef
             && reindexing.awaited_survey().is_none()
             && reindexing.unredated().is_none()
     };
-    let ended = cluster.node().catalog.changes().wait_for(has_ended).await.unwrap().seq();
-    cluster.settle().await;
+    cluster.node().catalog.changes().wait_for(has_ended).await.unwrap();
+    // Their mentions are the source's first guesses, which move its bound back, and so both are read once more after this.
+    let ended = cluster.node().catalog.ledger();
+    let mut came_back = Vec::new();
     for key in ["whole", "part"] {
-        let entry = entry(&cluster, source, key).await;
-        assert!(entry.seq <= ended && entry.records() > 0, "{key}");
-        assert!(entry.time().from < Timestamp::from_seconds(1_600_000_000) && entry.time().to > now, "{key}");
+        came_back.push(ended.file(source, key).await.unwrap().unwrap());
     }
-    assert!(entry(&cluster, source, "sound").await.seq > entry(&cluster, source, "whole").await.seq);
+    cluster.settle().await;
+    for then in came_back {
+        assert!(entry(&cluster, source, "sound").await.seq > then.seq);
+        for entry in [entry(&cluster, source, &then.file.key).await, then] {
+            let (time, long_ago) = (entry.time(), Timestamp::from_seconds(1_600_000_000));
+            assert!(entry.records() > 0 && time.from < long_ago && time.to > now, "{entry:?}");
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
