@@ -55,7 +55,8 @@ pub(super) struct Way {
 
 impl Filter {
     pub fn matches(&self, record: &Record) -> bool {
-        self.ways().any(|way| self.0.matches(way, record))
+        let variants = record.variants.iter().filter(|_| self.0.excludes());
+        [record].into_iter().chain(variants).any(|record| self.ways().any(|way| self.0.matches(way, record)))
     }
 
     /// A reading or a spelling can find a line and never exclude one.

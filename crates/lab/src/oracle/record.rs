@@ -1,6 +1,7 @@
 //! Records into text and fields.
 
 use std::cell::OnceCell;
+use std::collections::HashMap;
 
 use serde::de::{Deserialize, Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
@@ -17,6 +18,12 @@ pub struct Record {
     fields: Vec<(String, Value)>,
     /// The first `log` or `message` of a JSON record that holds JSON itself.
     wrapper: Option<String>,
+    /// What it would be without the text that a client may have planted.
+    pub(super) variants: Vec<Record>,
+    /// How many keys that an object repeats have been met.
+    repeated_keys: usize,
+    /// In a variant, so many of those keep their first member, and the others their last.
+    keeping_first: Option<usize>,
 }
 
 pub(super) enum Value {
@@ -25,6 +32,7 @@ pub(super) enum Value {
     Container,
 }
 
+#[derive(Clone)]
 pub(super) struct Text {
     pub exact: String,
     /// Decoding made it.
@@ -68,13 +76,29 @@ pub(super) fn fold(text: &str) -> String {
 impl Record {
     /// JSON if it is an object that parses, or else plain text.
     pub fn from_line(line: &str) -> Record {
-        let mut record = Record {
-            raw: line.into(),
-            is_line: false,
-            pieces: Vec::new(),
-            fields: Vec::new(),
-            wrapper: None,
-        };
+        let mut record = Record::with_variants(line, |record| record.read_line(line));
+        if record.is_line && line.replace("\r\n", "").contains('\r') {
+            let parts = line.split('\r').filter(|it| !it.trim_ascii().is_empty());
+            record.variants.extend(parts.map(|part| Record::empty(part, None).read_line(part)));
+        }
+        record
+    }
+
+    fn empty(raw: &str, keeping_first: Option<usize>) -> Record {
+        let (is_line, pieces, fields, wrapper, variants, repeated_keys) = Default::default();
+        Record { raw: raw.into(), is_line, pieces, fields, wrapper, variants, repeated_keys, keeping_first }
+    }
+
+    fn with_variants(raw: &str, read: impl Fn(Record) -> Record) -> Record {
+        let record = read(Record::empty(raw, None));
+        let choices = (0..=record.repeated_keys).filter(|_| record.repeated_keys > 0);
+        let variant =
+            |first| Record { pieces: record.pieces.clone(), ..read(Record::empty(raw, Some(first))) };
+        Record { variants: choices.map(variant).collect(), ..record }
+    }
+
+    fn read_line(self, line: &str) -> Record {
+        let mut record = self;
         let json = serde_json::from_str::<&RawValue>(line).ok().filter(|json| json.get().starts_with('{'));
         if json.is_none_or(|json| record.add_json(None, json).is_err()) {
             (record.is_line, record.pieces, record.fields) = (true, Vec::new(), Vec::new());
@@ -116,20 +140,16 @@ impl Record {
 
     /// A line whose fields its file has told apart.
     pub(super) fn of_row(raw: &str, cells: &[(&str, &str)]) -> Record {
-        let unquoted =
-            cells.iter().map(|(_, value)| *value).filter(|value| value.contains('"') || !raw.contains(value));
-        let mut record = Record {
-            raw: raw.into(),
-            is_line: false,
-            wrapper: None,
-            pieces: unquoted.map(Text::new).chain(Text::with_readings(raw)).collect(),
-            fields: cells
-                .iter()
-                .map(|&(name, value)| (name.into(), Value::Scalar(Text::new(value))))
-                .collect(),
-        };
-        cells.iter().for_each(|(name, value)| record.add_value(Some(name), value));
-        record
+        Record::with_variants(raw, |mut record| {
+            let unquoted =
+                cells.iter().map(|it| it.1).filter(|value| value.contains('"') || !raw.contains(value));
+            record.pieces.extend(unquoted.map(Text::new).chain(Text::with_readings(raw)));
+            record
+                .fields
+                .extend(cells.iter().map(|&(name, value)| (name.into(), Value::Scalar(Text::new(value)))));
+            cells.iter().for_each(|(name, value)| record.add_value(Some(name), value));
+            record
+        })
     }
 
     pub(super) fn scalars(&self) -> impl Iterator<Item = (&str, &str)> {
@@ -143,13 +163,23 @@ impl Record {
         for (name, value) in origin {
             self.add_text(name, value, Text::new);
         }
+        self.variants = self.variants.into_iter().map(|it| it.with_origin(origin)).collect();
         self
     }
 
     fn add_json(&mut self, path: Option<&str>, json: &RawValue) -> serde_json::Result<()> {
         let text = json.get();
         let value = if text.starts_with('{') {
-            for (key, member) in serde_json::from_str::<Members>(text)?.0 {
+            let (members, mut kept) = (serde_json::from_str::<Members>(text)?.0, HashMap::new());
+            for (at, (key, member)) in members.iter().cloned().enumerate() {
+                let last = members.iter().rposition(|it| it.0 == key).unwrap_or(at);
+                let own = *kept.entry(key.clone()).or_insert_with(|| {
+                    self.repeated_keys += usize::from(last > at);
+                    if self.keeping_first >= Some(self.repeated_keys) { at } else { last }
+                });
+                if self.keeping_first.is_some() && at != own {
+                    continue;
+                }
                 self.pieces.extend(Text::with_readings(&key));
                 let path = path.map_or_else(|| key.clone(), |path| format!("{path}.{key}"));
                 self.add_json(Some(&path), member)?;

@@ -76,6 +76,7 @@ impl Parser {
             wrapped: Wrapped::Always,
             level: None,
             wants_readings: true,
+            original: None,
         }
     }
 }
@@ -104,6 +105,8 @@ pub struct Record<'a> {
     /// If set, a name that several levels have means only that of the line inside this many wrappers.
     level: Option<u8>,
     wants_readings: bool,
+    /// Of the record that this is a [variant](variants) of. Only fields are left out of one, and its text is all there.
+    original: Option<&'a Parser>,
 }
 
 impl<'a> Record<'a> {
@@ -374,7 +377,8 @@ impl<'a> Record<'a> {
     /// For JSON every key and scalar; otherwise the line, and any value that its format unescaped. Then the readings.
     #[inline]
     pub fn pieces(&self) -> impl Iterator<Item = &'a [u8]> + use<'a> {
-        let view = self.view();
+        let view =
+            self.original.map_or_else(|| self.view(), |parser| Record { parser, ..self.clone() }.view());
         let line = view.table.json_nodes.is_none().then_some(self.raw);
         let has_more = line.is_none() || !view.table.text.is_empty();
         let is_outside_line = move |span: &Span| line.is_none_or(|line| span.start as usize > line.len());

@@ -48,7 +48,7 @@ impl Record<'_> {
             }
             hide(&mut table, 0, |index| is_planted[index]);
             parser.parsed = table.into();
-            holds(&Record { parser, ..self.clone() })
+            holds(&Record { parser, original: Some(self.parser), ..self.clone() })
         })
     }
 
