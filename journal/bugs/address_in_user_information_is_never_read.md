@@ -1,0 +1,11 @@
+# A person's address is not known if the provider gives it only at its user information endpoint
+
+**Found by** a tester (a model).
+
+**How it showed.** A provider puts the groups into the ID token and, as OpenID Connect Core 5.4 says for the code flow, gives the verified address at its user information endpoint. Spoor then never asks for it: `session revoke ADDRESS` leaves the leaver signed on, and the audit log has no address as `user` (sign-on.md, "Sessions"; internals/access.md, "Sign-on"). Control: with the groups there too, both work.
+
+**Cause**, as far as it was traced by reading the code of 0.5.0: node/src/access/provider.rs:156 asks for user information only if the groups are missing.
+
+**It stands.** No fix has been tried.
+
+**Test.** `known_issue_address_in_user_information_is_never_read`, which is expected to fail.

@@ -1,0 +1,11 @@
+# A cursor from before an erasure still gives the erased line, for up to 15 minutes
+
+**Found by** a tester (a model).
+
+**How it showed.** A password is edited out of a log and erased by the manual's steps. "The dismissal takes the line out of answers at once" (changed-files.md), and a job's answer is made again for it. But a cursor from before the dismissal goes on giving the line, and not even marked as gone. Control: a cursor from after the dismissal does not give it.
+
+**Cause**, as far as it was traced by reading the code of the time: catalog Snapshot::rewind (:238, Segment::as_of :259) un-hides every file hidden since the first page, dismissed ones too; search/src/searcher.rs gather has no test like jobs/job.rs:84.
+
+**It stands.** No fix has been tried.
+
+**Test.** `known_issue_later_page_shows_erased_line`, which is expected to fail.

@@ -1,0 +1,11 @@
+# New events at the start of a next log are lost if they equal earlier lines of the last one
+
+**Found by** a tester (a model).
+
+**How it showed.** A log is replaced by a next one that starts with two new events whose text equals earlier ones. They are taken for a trim, so they are not shown, raise no alert and leave no warning. Breaks "equal text is not a duplicate" (P2), as a listed look-alike. Control: a next log whose first events differ.
+
+**Cause**, as far as it was traced by reading the code of 0.5.0: the table of evidence, indexer/src/pipeline/identity.
+
+**It stands.** No fix has been tried.
+
+**Test.** `known_issue_next_log_with_equal_lines_loses_them`, which is expected to fail.

@@ -1,0 +1,11 @@
+# With the index at a bucket's root, backups copy the logs of a removed source in that bucket, and a restore writes them back
+
+**Found by** a tester (a model).
+
+**How it showed.** The index is at a bucket's root, and a source lies in a folder of that bucket, which `source add` allows. Once the source is removed, each backup takes all its log files for the index's own loose objects and copies them, and a restore in place writes them into the logs' folder again, though their owner has deleted them since. Promise (P33: logs are never written to; backup.md, what a backup holds). Control: the source is not removed.
+
+**Cause**, as far as it was traced by reading the code of the time: backup/src/listing.rs:101-121: every object outside the known folders and the present sources is a loose object; restore.rs:184-196 writes them.
+
+**It stands.** No fix has been tried.
+
+**Test.** `known_issue_restore_writes_back_logs_of_a_removed_source`, which is expected to fail.
