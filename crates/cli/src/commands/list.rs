@@ -149,7 +149,8 @@ async fn add(new: New, client: &Client) -> Result<ExitCode> {
             "The first line, `{title}`, was taken for the header and is no entry. Give --header if that is right. \
              If it is an entry, put a title above it and give --header."
         ));
-        has_left_out = true;
+        // A table for lookups has a header as a rule, and a feed of indicators often has none.
+        has_left_out |= list["watch"] == true;
     }
     let has_gaps = new.wait && !wait_for_hunt(&new.name, client).await?;
     Ok(if has_left_out || has_gaps { EXIT_PARTIAL.into() } else { ExitCode::SUCCESS })

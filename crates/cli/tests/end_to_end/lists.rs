@@ -272,7 +272,10 @@ async fn a_feed_whose_upload_breaks_off_at_a_line_s_end_changes_nothing() {
 async fn a_first_word_that_only_the_files_name_makes_a_header_is_named() {
     let user = User::new().await;
     let file = user.write("tools.csv", "mimikatz\nrubeus\n");
-    let ran = user.run(&["list", "add", "tools", &file]).await;
+    let ran = user.run(&["list", "add", "tools", &file, "--watch"]).await;
     assert!(ran.code == 3 && ran.err.contains("`mimikatz`"), "{}", ran.err);
     user.ok(&["list", "add", "tools", &file, "--header"]).await;
+
+    let ran = user.run(&["list", "add", "staff", &user.write("staff.csv", "user\nann\nbob\n")]).await;
+    assert!(ran.code == 0 && ran.err.contains("`user`"), "{}", ran.err);
 }

@@ -123,6 +123,7 @@ async fn lines_that_expired_by_a_mention_come_back_before_their_gap_ends_and_bef
         for entry in [entry(&cluster, source, &then.file.key).await, then] {
             let (time, long_ago) = (entry.time(), Timestamp::from_seconds(1_600_000_000));
             assert!(entry.records() > 0 && time.from < long_ago && time.to > now, "{entry:?}");
+            assert_eq!(entry.facts.reading.version, Reading::VERSION, "{entry:?}");
         }
     }
 }

@@ -189,10 +189,13 @@ fn add_indicators(
             piece.reject(text, "a spreadsheet has rounded this number; save its column as text");
         }
         Use::Chosen | Use::Indicators => match run {
-            // A path that has not come to its file's name goes on after the space.
+            // A path that has not come to its file's name may go on after the space. A remark can end in one too.
             Some(run)
                 if url_before_words(&run).is_some_and(|url| !is_file_name(url)) && is_file_name(text) =>
             {
+                piece.warn(format_args!(
+                    "has a URL that was taken to go on after a space. Write `%20` if it does, or else move the remark"
+                ));
                 piece.add(parse(&text.replace(' ', "%20")), is_key);
             }
             Some(run) if run.comes_first() || is_name_of_its_hash(&run) => {

@@ -227,7 +227,47 @@ async fn a_line_with_one_indicator_among_its_words_gives_that() {
 #[tokio::test(start_paused = true)]
 async fn a_url_goes_on_to_the_name_of_its_file() {
     let file = "url,tag\nhttp://a.example/Invoice 2024.exe,x\n";
-    assert_clear(&table(), &[(file, "http://a.example/Invoice%202024.exe")]).await;
+    let (indicators, changes) = read(&table(), file).await;
+    assert_eq!((&*indicators, changes.rejected), ("http://a.example/Invoice%202024.exe", vec![]));
+}
+
+/// Either the indicators are these, or the reply says what it doubts.
+async fn assert_right_or_named(update: &Update, file: &str, expected: &str) {
+    let (indicators, changes) = read(update, file).await;
+    let is_named = !changes.warnings.is_empty() || changes.read_as.doubtful_title.is_some();
+    assert!(indicators == expected || is_named, "{file}: {indicators}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_remark_that_ends_in_a_files_name_is_not_joined_to_its_url_in_silence() {
+    for remark in ["drops payload.exe", "- invoice.doc"] {
+        let file = format!("url,tag\nhttp://a.example/k {remark},x\n");
+        assert_right_or_named(&table(), &file, "http://a.example/k").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a column of nothing but names is taken whatever its title"]
+async fn known_issue_a_column_of_victims_gives_no_indicators() {
+    assert_right_or_named(
+        &table(),
+        "id,url,target\n1,https://a.example/b,Amazon.com\n",
+        "https://a.example/b",
+    )
+    .await;
+    assert_right_or_named(&table(), "ip,VictimName\n203.0.113.9,d.example\n", "203.0.113.9").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: a word above addresses is taken for their title"]
+async fn known_issue_a_word_above_addresses_is_not_lost() {
+    assert_right_or_named(&table(), "mimikatz\n203.0.113.50\n", "203.0.113.50¦mimikatz").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "known issue: only some empty answers are known as such"]
+async fn known_issue_no_empty_answer_gives_an_indicator() {
+    assert_right_or_named(&watched(), r#"{"status":"ok","data":null}"#, "").await;
 }
 
 #[tokio::test(start_paused = true)]
