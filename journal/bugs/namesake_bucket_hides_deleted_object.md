@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/discovery/deleted.rs:151 (last_known walks Snapshot::nestings, which goes by URL alone, and takes the newest entry of either server); alerts/src/erasure.rs:177 pairs sources in the same way.
 
-**It stands.** No fix has been tried.
+**Fix.** None was aimed at it. Its script passed four times of four after the versions of a file came to be owed one by one, and which change ended it has not been traced.
 
-**Test.** `known_issue_namesake_bucket_hides_deleted_object`, which is expected to fail.
+**Test.** Only the script `namesake_bucket_hides_deleted_object`.

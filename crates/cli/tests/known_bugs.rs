@@ -46,13 +46,13 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
+    known_issue_growing_object_leaves_false_gap,
     known_issue_reindex_passes_over_lost_counted_matches,
     known_issue_fast_clock_deletes_jobs,
     known_issue_fast_nodes_exception_outlasts_its_end,
     known_issue_append_blob_made_anew_leaves_no_gap,
     known_issue_blob_with_equal_etag_is_lost_without_gap,
     known_issue_flow_log_replaced_before_its_fetch_leaves_no_gap,
-    known_issue_namesake_bucket_hides_deleted_object,
     known_issue_line_cut_from_large_waiting_log_leaves_no_gap,
     known_issue_new_event_with_old_bytes_never_pages,
     known_issue_new_log_after_source_is_added_again_is_not_counted,
