@@ -344,7 +344,9 @@ def logins(record: Record, sources: tuple[str, ...]) -> list[Json]:
 def undelivered(record: Record) -> set[str]:
     accepted = {id for hook in record.hooks if hook["accepted"] for id in hook["ids"]}
     # Only a list's hunt of older lines pages nobody.
-    owed = (alert for alert in record.alerts if not (alert["historical"] and alert["rule"].startswith("list/")))
+    owed = (
+        alert for alert in record.alerts if not (alert["historical"] and alert["rule"].startswith("list/"))
+    )
     return {alert["id"] for alert in owed} - accepted
 
 
