@@ -154,3 +154,18 @@ async fn what_adjoins_an_indicator_in_its_log_or_its_list_gives_no_all_clear() {
     let absent = user.run(&["sweep", &user.write("list.txt", "IPv6: 2001:db8:5::98")]).await;
     assert_eq!(absent.code, 1, "{}", absent.err);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_files_name_that_could_be_a_hosts_is_not_missed_inside_a_longer_one() {
+    let user = User::new().await;
+    user.land("a.log", "saved my_invoice.zip\nran stage.py.bak\nasked for evil.ninja\n").await;
+    let titled = user.write("titled.csv", "ip,filename\n192.0.2.1,invoice.zip\n192.0.2.2,stage.py\n");
+    for options in [&[][..], &["--column", "filename"]] {
+        let events = user.json(&[&["sweep", &titled], options].concat()).await;
+        assert_eq!(events.iter().filter(|it| it["count"] == 1).count(), 2, "{events:?}");
+    }
+    let ran = user.run(&["sweep", &user.write("bare.txt", "invoice.zip\n")]).await;
+    assert!(ran.code == 3 && ran.err.contains("`filename:`"), "{}", ran.err);
+    let ran = user.run(&["sweep", &user.write("host.txt", "evil.ninja\n")]).await;
+    assert!(ran.code == 0 && !ran.err.contains("`filename:`"), "{}", ran.err);
+}

@@ -31,6 +31,8 @@ pub(super) enum Use {
     AddressesAndHashes,
     /// The same, though nothing says so. A cell that is a name or a URL is reported.
     Unsure,
+    /// As by shape, though only its cells say so. They may be victims' names, so the column is reported.
+    Presumed,
     LeftOut,
 }
 
@@ -53,14 +55,23 @@ impl Use {
         if self != Self::Unsure {
             return self;
         }
-        let (mut filled, mut plain) = (0, 0);
+        let (mut filled, mut plain, mut has_names) = (0, 0, false);
         for cell in cells.map(str::trim).filter(|it| !is_blank(it)) {
             let Some(run) = Run::first_in(cell).filter(Run::is_all) else { return self };
             filled += 1;
             plain += usize::from(run.indicators.iter().flatten().any(is_plainly_one));
+            has_names |= !run.indicators.iter().flatten().all(is_address_or_hash);
         }
-        if 2 * plain > filled { Self::ByShape } else { self }
+        match (2 * plain > filled, has_names) {
+            (true, true) => Self::Presumed,
+            (true, false) => Self::ByShape,
+            (false, _) => self,
+        }
     }
+}
+
+fn is_address_or_hash(it: &Indicator) -> bool {
+    matches!(it.target.kind(), "address" | "network" | "hash")
 }
 
 /// A family of malware, such as `win.qakbot`, has the shape of a host's name too.
@@ -103,15 +114,19 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
     for cell in cells.filter(|it| !it.text.is_empty()) {
         let own = piece.entries.len();
         let is_whole_key = add_indicators(piece, &cell, is_untitled);
+        if cell.usage == Use::FileNames || cell.usage == Use::Chosen && Role::of(cell.title) == Role::File {
+            for entry in &mut piece.entries[own..] {
+                let (text, target) = (entry.text.clone(), entry.target.clone());
+                entry.target = Indicator { text, target, doubt: None }.into_file_name().target;
+            }
+            names.extend(own..piece.entries.len());
+        }
         if cell.usage == Use::Unsure
             && piece.entries.len() == own
             && piece.warning.is_none()
             && is_plainly_listed(cell.text)
         {
             doubts.push((cell.title, cell.text));
-        }
-        if cell.usage == Use::FileNames || cell.usage == Use::Chosen && Role::of(cell.title) == Role::File {
-            names.extend(own..piece.entries.len());
         }
         if cell.is_key {
             piece.name_key(cell.title);
@@ -174,7 +189,7 @@ fn add_indicators(
     &Cell { title, text, usage, is_key }: &Cell<'_>,
     is_untitled: bool,
 ) -> bool {
-    let text = text.trim();
+    let (text, usage) = (text.trim(), if usage == Use::Presumed { Use::ByShape } else { usage });
     let is_empty = if usage == Use::Chosen { !text.contains(char::is_alphanumeric) } else { is_blank(text) };
     if is_empty || usage == Use::LeftOut {
         return true;
@@ -189,20 +204,16 @@ fn add_indicators(
             piece.reject(text, "a spreadsheet has rounded this number; save its column as text");
         }
         Use::Chosen | Use::Indicators => match run {
-            // A path that has not come to its file's name may go on after the space. A remark can end in one too.
-            Some(run)
-                if url_before_words(&run).is_some_and(|url| !is_file_name(url)) && is_file_name(text) =>
-            {
-                piece.warn(format_args!(
-                    "has a URL that was taken to go on after a space. Write `%20` if it does, or else move the remark"
-                ));
-                piece.add(parse(&text.replace(' ', "%20")), is_key);
-            }
             Some(run) if run.comes_first() || is_name_of_its_hash(&run) => {
                 piece.narrowing += u64::from(!run.comes_first());
-                if url_before_words(&run).is_some() {
-                    piece
-                        .warn(format_args!("has a URL that was ended at a space. Write `%20` if it goes on"));
+                if let Some(url) = url_before_words(&run) {
+                    piece.warn(format_args!(
+                        "has a URL that may end at a space. Write `%20` if it goes on, or else move the remark"
+                    ));
+                    // Nothing tells a path with spaces from a remark that ends in a file's name, so both are kept.
+                    if !is_file_name(url) && is_file_name(text) {
+                        piece.add(parse(&text.replace(' ', "%20")), is_key);
+                    }
                 }
                 // A cell may list several keys, but a part of one value is none.
                 let (is_all, are_several) = (run.is_all(), run.indicators.len() > 1);
@@ -228,7 +239,7 @@ fn add_indicators(
         }
         _ => {
             let is_taken = |it: &Indicator| match it.target.kind() {
-                "address" | "network" | "hash" => true,
+                _ if is_address_or_hash(it) => true,
                 "domain" if is_lookalike(&it.text) => false,
                 // Nobody makes a source unclickable.
                 _ => usage == Use::ByShape || refang(&it.text) != it.text,

@@ -7,7 +7,7 @@ use spoor_query::text::{Network, parse_address};
 
 use super::cells::{Cell, Use, add_cells};
 use super::documents::{MOST_DEPTH, elements, members, row_of, scalar};
-use super::piece::{Context, Piece};
+use super::piece::{Context, Piece, cut};
 use super::table::add_networks;
 use super::value::{parse, shaped};
 use super::versions::TELLING_KEYS;
@@ -204,11 +204,15 @@ impl Place {
             || values.first().is_some_and(|(_, _, text, is_text)| {
                 !is_text && self.depth == 0 && text.parse::<bool>().is_ok()
             });
-        let is_keyed_by_first = self.is_list
+        let lacks_key = self.is_list
             && !is_envelope
             && !has_chosen
             && !has_listed
             && piece.entries[first..].iter().all(|it| it.row.is_empty());
+        // A lone object with no indicator is as likely a status, such as `{"error":"none"}`, as a row.
+        let is_among_others = self.is_element || self.depth == 0 && !context.is_one_document;
+        let is_keyed_by_first =
+            lacks_key && (is_among_others || values.iter().any(|(_, _, text, _)| shaped(text).is_some()));
         let is_untitled = is_keyed_by_first && !values.iter().any(|(_, place, ..)| place.role == Role::File);
         let has_network = add_network(piece, &values, context);
         let cells = values.iter().enumerate().map(|(at, (key, place, text, is_text))| {
@@ -224,6 +228,14 @@ impl Place {
             Cell { title: key, text, usage, is_key }
         });
         add_cells(piece, cells, is_untitled);
+        if let Some((key, ..)) =
+            values.first().filter(|_| lacks_key && !is_keyed_by_first && piece.entries.len() == first)
+        {
+            piece.warn(format_args!(
+                "has an object that gave no entry. If it is a row, give --column {}",
+                cut(key, 40)
+            ));
+        }
         if values.iter().any(|(key, ..)| TELLING_KEYS.contains(&&**key)) {
             stix::heed_standing_of_row(piece, first, &row_of(text), context);
         }

@@ -2,6 +2,7 @@
 
 use spoor_query::shapes::{End, Role, has_usual_ending, is_field_name, is_file_name, is_named};
 
+use super::cells::names_a_kind;
 use super::lines::{is_comment, length_of_comments};
 use super::piece::cut;
 use super::records::{Record, Records, length_of_line};
@@ -93,8 +94,10 @@ impl Layout {
         let [title] = &self.titles[..] else { return None };
         let is_above_values = !self.sample.is_empty()
             && self.sample.iter().all(|it| it.cells.first().is_some_and(|it| is_typed(it)));
-        let is_shown =
-            self.is_evident || is_above_values || is_telling(title, options) || Role::of(title) == Role::File;
+        let is_shown = self.is_evident
+            || is_above_values && names_a_kind(title)
+            || is_telling(title, options)
+            || Role::of(title) == Role::File;
         (!is_shown).then(|| cut(title, 100))
     }
 

@@ -162,6 +162,7 @@ impl<R: BufRead + Seek> Reader<R> {
             self.doubtful_title = layout.doubtful_title(&self.options);
             self.has_objects = table.may_have_objects;
             (self.start, self.warnings) = (layout.start, layout.warnings);
+            self.warnings.extend(table.warnings());
             self.kind = Kind::Table(Box::new((Records::new(layout.delimiter), table)));
         }
         Ok(())

@@ -7,7 +7,7 @@ use spoor_query::{Indicator, Target, refang};
 
 use super::cells::{Cell, Use, add_cells};
 use super::layout::Layout;
-use super::piece::{Context, Piece};
+use super::piece::{Context, Piece, cut};
 use super::records::Record;
 use super::versions::TELLING_KEYS;
 use super::{lines, misp, stix};
@@ -86,6 +86,16 @@ impl Table {
             is_misp: has_title("to_ids") && has_title("value") && chosen.iter().all(|it| it == "value"),
             may_have_objects: TELLING_KEYS.into_iter().any(has_title),
         }
+    }
+
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.columns.iter().filter(|it| it.usage == Use::Presumed).map(|it| {
+            format!(
+                "The names under `{}` were taken for indicators, though they may be victims' or sources'. Give --column \
+                 for each column of indicators.",
+                cut(&it.name, 40)
+            )
+        })
     }
 
     /// All that can choose a column.

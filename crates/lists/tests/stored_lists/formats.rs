@@ -196,7 +196,7 @@ async fn a_title_or_a_label_names_its_kind_in_any_of_its_words() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_column_of_nothing_but_indicators_is_taken_whatever_its_title() {
+async fn a_column_of_nothing_but_indicators_is_taken_and_named_whatever_its_title() {
     let cases = [
         (
             "ip,c2,port\n203.0.113.9,a.example,443\n203.0.113.10,n/a,80\n",
@@ -206,9 +206,17 @@ async fn a_column_of_nothing_but_indicators_is_taken_whatever_its_title() {
             "ipaddress,domainname,senderemail\n203.0.113.9,a.example,e@b.example\n",
             "203.0.113.9¦a.example¦e@b.example",
         ),
-        ("ioc,malware,reference\na.example,win.qakbot,https://b.example/c\n", "a.example"),
     ];
-    assert_clear(&table(), &cases).await;
+    for (file, expected) in cases {
+        let (indicators, changes) = read(&table(), file).await;
+        assert_eq!(indicators, expected);
+        assert!(changes.warnings.iter().any(|it| it.contains("--column")), "{file}");
+    }
+    let clear = [
+        ("ioc,malware,reference\na.example,win.qakbot,https://b.example/c\n", "a.example"),
+        ("ioc,c2\na.example,203.0.113.9\n", "203.0.113.9¦a.example"),
+    ];
+    assert_clear(&table(), &clear).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -225,10 +233,11 @@ async fn a_line_with_one_indicator_among_its_words_gives_that() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_url_goes_on_to_the_name_of_its_file() {
+async fn a_url_may_go_on_to_the_name_of_its_file() {
     let file = "url,tag\nhttp://a.example/Invoice 2024.exe,x\n";
     let (indicators, changes) = read(&table(), file).await;
-    assert_eq!((&*indicators, changes.rejected), ("http://a.example/Invoice%202024.exe", vec![]));
+    let both = "http://a.example/Invoice¦http://a.example/Invoice%202024.exe";
+    assert_eq!((&*indicators, changes.rejected, changes.warnings.len()), (both, vec![], 1));
 }
 
 /// Either the indicators are these, or the reply says what it doubts.
@@ -239,16 +248,17 @@ async fn assert_right_or_named(update: &Update, file: &str, expected: &str) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_remark_that_ends_in_a_files_name_is_not_joined_to_its_url_in_silence() {
+async fn a_remark_that_ends_in_a_files_name_does_not_hide_its_url() {
     for remark in ["drops payload.exe", "- invoice.doc"] {
         let file = format!("url,tag\nhttp://a.example/k {remark},x\n");
-        assert_right_or_named(&table(), &file, "http://a.example/k").await;
+        let (indicators, changes) = read(&table(), &file).await;
+        assert!(indicators.split('¦').any(|it| it == "http://a.example/k"), "{indicators}");
+        assert_eq!(changes.warnings.len(), 1);
     }
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a column of nothing but names is taken whatever its title"]
-async fn known_issue_a_column_of_victims_gives_no_indicators() {
+async fn a_column_of_victims_gives_no_indicators_in_silence() {
     assert_right_or_named(
         &table(),
         "id,url,target\n1,https://a.example/b,Amazon.com\n",
@@ -259,15 +269,26 @@ async fn known_issue_a_column_of_victims_gives_no_indicators() {
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: a word above addresses is taken for their title"]
-async fn known_issue_a_word_above_addresses_is_not_lost() {
+async fn a_word_above_addresses_is_not_lost() {
     assert_right_or_named(&table(), "mimikatz\n203.0.113.50\n", "203.0.113.50¦mimikatz").await;
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "known issue: only some empty answers are known as such"]
-async fn known_issue_no_empty_answer_gives_an_indicator() {
-    assert_right_or_named(&watched(), r#"{"status":"ok","data":null}"#, "").await;
+async fn no_empty_answer_gives_an_indicator() {
+    let update = Update { append: true, ..watched() };
+    for file in [
+        r#"{"status":"ok","data":null}"#,
+        r#"{"query_status":"no_result"}"#,
+        r#"{"count":0,"hits":[]}"#,
+        r#"{"status":"ok","data":{"state":"empty"}}"#,
+    ] {
+        let rig = Rig::start(Limits::default()).await;
+        rig.lists.update(&watched(), Cursor::new("a.example\n")).await.unwrap();
+        let _ = rig.lists.update(&update, Cursor::new(file)).await;
+        assert_eq!(rig.entries_after(Rank::default()).await.len(), 1, "{file}");
+    }
+    let rows = [(r#"[{"user":"ann"}]"#, "ann"), ("{\"user\":\"ann\"}\n{\"user\":\"bob\"}\n", "ann¦bob")];
+    assert_clear(&watched(), &rows).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -276,7 +297,8 @@ async fn a_lone_title_that_looks_like_an_entry_is_named() {
         ("mimikatz\nrubeus\n", Some("mimikatz")),
         ("mimikatz\nrubeus\na.example\n", Some("mimikatz")),
         ("mutex\nrubeus\n", None),
-        ("c2\na.example\n", None),
+        ("c2\na.example\n", Some("c2")),
+        ("c2_domain\na.example\n", None),
         ("user,team\nann,red\n", None),
     ] {
         assert_eq!(read(&table(), file).await.1.read_as.doubtful_title.as_deref(), doubt, "{file}");
@@ -332,7 +354,19 @@ async fn an_answer_with_nothing_new_adds_nothing() {
     ] {
         assert_eq!(rig.add(&appended, answer).await.unwrap().added, 0, "{answer}");
     }
-    assert_eq!(rig.add(&appended, r#"{"port":4444,"tags":[]}"#).await.unwrap().added, 1);
+    let lone = rig.add(&appended, r#"{"port":4444,"tags":[]}"#).await.unwrap();
+    assert!(lone.added == 0 && lone.warnings[0].contains("--column port"), "{:?}", lone.warnings);
+    assert_eq!(rig.add(&appended, r#"[{"port":4444,"tags":[]}]"#).await.unwrap().added, 1);
     let rows = "{\"id\":1,\"items\":[]}\n{\"id\":2,\"items\":[]}\n";
     assert_eq!(rig.add(&appended, rows).await.unwrap().added, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_under_a_title_of_files_is_no_host() {
+    let rig = Rig::start(Limits::default()).await;
+    rig.add(&table(), "filename,domain\ninvoice.zip,evil.zip\n").await.unwrap();
+    let entries = rig.entries_after(Rank::default()).await;
+    let mut kinds = Vec::from_iter(entries.iter().map(|it| (&*it.listed.text, it.listed.target.kind())));
+    kinds.sort();
+    assert_eq!(kinds, [("evil.zip", "domain"), ("invoice.zip", "text")]);
 }

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 use super::columns::{Columns, REMARKS};
 use super::doubts::{Doubt, DoubtKind, Doubts};
 use super::entry::is_verbatim;
-use super::hosts::is_lookalike;
+use super::hosts::{has_usual_ending, is_lookalike};
 use super::ranges::{End, Ends, Range, each_range_in};
 use super::respellings::each_respelled;
 use super::spot::spot;
+use super::titles::Role;
 use super::variants::{BrokenHashes, variants, with_plain_ampersands};
 use super::{Indicator, MAX_INDICATORS, Rejected, Target};
+use crate::text::fold;
 
 pub(super) const MAX_LIST_BYTES: usize = 64 << 20;
 /// A document of JSON counts as one.
@@ -190,7 +192,9 @@ impl Builder {
     }
 
     pub fn add(&mut self, read: Result<Indicator, (&str, String)>) -> Added {
-        match read {
+        let is_of_a_file =
+            |it: &Indicator| it.target.kind() == "domain" && Role::of(&self.column) == Role::File;
+        match read.map(|it| if is_of_a_file(&it) { it.into_file_name() } else { it }) {
             Ok(it) if self.is_beside && it.target.kind() == "domain" && is_lookalike(&it.text) => {
                 self.note_unsearched(&it.text)
             }
@@ -199,6 +203,11 @@ impl Builder {
                 self.columns.note_searched(&self.column);
                 self.has_unmistakable |= indicator.target.kind() != "text";
                 variants(&indicator).into_iter().for_each(|(text, kind)| self.doubt(&text, kind));
+                if matches!(&indicator.target, Target::Domain(name) if *name == fold(&indicator.text) && !has_usual_ending(name))
+                    && !self.is_beside
+                {
+                    self.doubts.add_file_name(indicator.clone().into_file_name(), self.line);
+                }
                 let is_url = indicator.target.kind() == "url";
                 let plain = is_url.then(|| with_plain_ampersands(&indicator.text)).flatten();
                 if self.seen.insert(indicator.target.clone()) {

@@ -28,6 +28,8 @@ pub(super) enum DoubtKind {
     Respelled,
     /// A label, a remark or another [part](super::parts) of a line or a cell.
     Part,
+    /// A host's name with an unusual ending. A file's name is found within longer ones too.
+    FileName,
 }
 
 impl Doubt {
@@ -46,9 +48,14 @@ impl Doubt {
             DoubtKind::Wrapped => "the list has it only within or across other text",
             DoubtKind::Respelled => "the list has it only in a spelling that may mean something else",
             DoubtKind::Part => "the list has it only as a label, a remark or a part of an entry",
+            DoubtKind::FileName => "it was taken for a host and not for a file",
         };
         let held = if lines == 1 { "1 line holds".to_owned() } else { format!("{lines} lines hold") };
-        Rejected::new(self.line, text, format!("{why}, but {held} it; list it by itself to see where"))
+        let advice = match self.kind {
+            DoubtKind::FileName => "write `filename:` before it",
+            _ => "list it by itself",
+        };
+        Rejected::new(self.line, text, format!("{why}, but {held} it; {advice} to see where"))
     }
 }
 
@@ -58,6 +65,8 @@ pub(super) struct Doubts {
     /// Whether a URL's host stands for it, since there are too many.
     are_hosts: bool,
     first_left_out: Option<Rejected>,
+    /// A long list of hosts has thousands, so they get only the room that the others leave.
+    file_names: IndexMap<Target, (String, Doubt)>,
 }
 
 impl Doubts {
@@ -68,6 +77,10 @@ impl Doubts {
         };
         self.by_target.entry(target).or_insert((text, doubt));
         self.fit(MAX_INDICATORS);
+    }
+
+    pub fn add_file_name(&mut self, Indicator { text, target, .. }: Indicator, line: usize) {
+        self.file_names.entry(target).or_insert((text, Doubt { line, kind: DoubtKind::FileName }));
     }
 
     fn fit(&mut self, room: usize) {
@@ -92,7 +105,10 @@ impl Doubts {
         };
         let found_anyway: foldhash::HashSet<_> = entries.iter().filter_map(joined).collect();
         self.by_target.retain(|target, _| !entries.contains(target) && !found_anyway.contains(target));
-        self.fit(MAX_INDICATORS + SPARE_ROOM - entries.len());
+        let room = MAX_INDICATORS + SPARE_ROOM - entries.len();
+        self.fit(room);
+        let file_names = self.file_names.into_iter().filter(|(target, _)| !entries.contains(target));
+        self.by_target.extend(file_names.take(room - self.by_target.len()));
         let indicator = |(target, (text, doubt))| Indicator { text, target, doubt: Some(doubt) };
         (self.by_target.into_iter().map(indicator).collect(), self.first_left_out)
     }

@@ -84,6 +84,16 @@ impl Indicator {
         Ok(Self { target: entry::target(&composed(text))?, text: text.to_owned(), doubt: None })
     }
 
+    /// The same entry where it is known to name a file. By its shape alone, `invoice.zip` is a host.
+    pub fn into_file_name(self) -> Self {
+        match self.target.kind() {
+            "domain" => {
+                Self { target: Target::Word(crate::text::fold(&refang(&composed(&self.text)))), ..self }
+            }
+            _ => self,
+        }
+    }
+
     pub fn memory_bytes(&self) -> usize {
         size_of::<(String, Option<Doubt>)>() + self.text.len() + self.target.memory_bytes()
     }
@@ -99,6 +109,7 @@ impl Indicator {
             && match (&self.target, &other.target) {
                 (Target::Url(url), part) => url.extends(part),
                 (Target::Word(text), Target::Word(part)) => text.contains(part),
+                (Target::Domain(name), Target::Word(text)) => name == text,
                 _ => false,
             }
     }
