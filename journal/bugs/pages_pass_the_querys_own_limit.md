@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: search/src/coordinator/question.rs Question::search takes the least of both limits on each page, and the cursor carries no count.
 
-**It stands.** No fix has been tried.
+**Fix.** The cursor carries how many lines its pages have given, and the page that reaches the query's `limit` gives no cursor. The count follows the cursor's other parts, where nodes of 0.5.0 pass over it.
 
-**Test.** `known_issue_pages_pass_the_querys_own_limit`, which is expected to fail.
+**Test.** `all_pages_together_keep_to_the_querys_own_limit` in `search/tests/cluster/snapshots.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: search/src/searcher/subsearches.rs:37 (added_to) passes on the inner gaps with their own source, range and code.
 
-**It stands.** No fix has been tried.
+**Fix.** For each code among the inner gaps, the answer also has a gap of the source `*` over the outer query's whole range. The inner gaps stay, since they say what to mend.
 
-**Test.** `known_issue_subsearch_gap_names_the_wrong_times`, which is expected to fail.
+**Test.** `a_partial_subsearch_makes_its_query_partial_and_too_large_a_one_is_an_error` in `cli/tests/end_to_end/subsearches.rs`.

@@ -73,6 +73,9 @@ pub struct Cursor {
     /// It follows the rest, where nodes of format 4 pass over it. Their cursors lack it.
     #[serde(skip)]
     pub carried: Carried,
+    /// The lines of all pages so far. It follows that in turn, and the cursors of 0.5.0 lack it.
+    #[serde(skip)]
+    pub given: u64,
 }
 
 /// What later pages need of the first, and could not work out again.
@@ -88,13 +91,18 @@ pub struct Carried {
 /// covers the query, so a cursor cannot continue another one by mistake.
 impl Cursor {
     pub fn encode(&self, query: &str, key: &[u8; 32]) -> String {
-        seal(postcard::to_stdvec(&(self, &self.carried)).expect("a cursor always encodes"), query, key)
+        seal(
+            postcard::to_stdvec(&(self, &self.carried, self.given)).expect("a cursor always encodes"),
+            query,
+            key,
+        )
     }
 
     pub fn decode(text: &str, query: &str, key: &[u8; 32]) -> Result<Self, SearchError> {
         let cursor = unseal(text, query, key).and_then(|bytes| {
             let (cursor, rest) = postcard::take_from_bytes(&bytes).ok()?;
-            Some(Self { carried: postcard::from_bytes(rest).unwrap_or_default(), ..cursor })
+            let (carried, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+            Some(Self { carried, given: postcard::from_bytes(rest).unwrap_or_default(), ..cursor })
         });
         cursor.ok_or_else(|| SearchError::Invalid("the cursor does not come from this query".into()))
     }

@@ -86,8 +86,10 @@ impl Searcher {
     pub async fn search(&self, mut request: SearchRequest) -> Result<Events, SearchError> {
         let (started, mut subsearches) = (Instant::now(), Subsearches::default());
         self.run_subsearches(&mut request, &mut subsearches).await?;
-        let events = self.ask_after(&subsearches, self.question(request).await?.0, started).await?;
-        Ok(subsearches.added_to(events))
+        let question = self.question(request).await?.0;
+        let time = question.time();
+        let events = self.ask_after(&subsearches, question, started).await?;
+        Ok(subsearches.added_to(events, time))
     }
 
     async fn question(&self, mut request: SearchRequest) -> Result<(Question, Query), SearchError> {
@@ -313,7 +315,13 @@ impl Searcher {
                 // The segments are the first page's, but sources and retention are as of now.
                 local.catalog.confirmed().await?;
                 let snapshot = local.catalog.at(cursor.snapshot).await?.ok_or(SearchError::CursorExpired)?;
-                Gather::new(local, question, snapshot)
+                let gather = Gather::new(local, question, snapshot.clone())?;
+                // That snapshot still shows what has been erased since.
+                let mut searched = gather.selection.sources.keys().filter_map(|id| snapshot.source(*id));
+                match searched.any(|it| it.reindexing.may_have_erased_after(cursor.snapshot)) {
+                    true => Err(SearchError::CursorExpired),
+                    false => Ok(gather),
+                }
             }
             (_, Some(snapshot)) => Gather::new(local, question, snapshot.clone()),
             _ => Gather::confirmed(local, question, memory).await,

@@ -62,6 +62,28 @@ async fn so_does_one_that_states_no_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cursor_from_before_an_erasure_is_refused() {
+    let user = User::new().await;
+    let line = |at| format!("2026-03-01T10:00:0{at}Z {}\n", if at == 2 { "hunter2" } else { "fine" });
+    user.land("app.log", [1, 2, 3, 4].map(line).concat()).await;
+    user.land("app.log", [1, 3, 4].map(line).concat()).await;
+    let page = async |cursor: &Option<String>| {
+        let request = json!({ "query": "*", "limit": 2, "cursor": cursor });
+        user.cluster.client(0).search_with(&request).await
+    };
+    let cursor = async || page(&None).await.unwrap().summary.cursor;
+    let earlier = cursor().await;
+    assert_eq!(page(&earlier).await.unwrap().lines.len(), 2);
+
+    user.ok(&["source", "dismiss", "logs", "app.log"]).await;
+    assert!(page(&earlier).await.is_err());
+    assert_eq!(page(&cursor().await).await.unwrap().lines.len(), 1);
+    user.ok(&["source", "reindex", "logs"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert!(page(&earlier).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_exception_that_was_made_from_an_erased_line_goes_with_all_its_texts() {
     let user = User::new().await;
     user.add_rules(RULES).await;

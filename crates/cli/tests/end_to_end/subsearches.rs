@@ -111,6 +111,9 @@ async fn a_partial_subsearch_makes_its_query_partial_and_too_large_a_one_is_an_e
         "{}",
         ran.err
     );
+    let answer = user.cluster.client(0).search("@source=logs n in (search @source=other | fields n)").await;
+    let gaps = answer.unwrap().summary.uncovered;
+    assert!(gaps.iter().any(|it| it["source"] == "*" && it["code"] == "files_failed"), "{gaps:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

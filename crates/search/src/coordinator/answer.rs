@@ -67,7 +67,7 @@ pub async fn answer(
     }
 }
 
-/// Gives a cursor if the limit cut the answer.
+/// Gives a cursor if the request's limit cut the answer.
 async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<String>, Halt> {
     let limit = goal.limit.unwrap_or(u64::MAX);
     let mut merge = Merge::default();
@@ -110,7 +110,9 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
             let gaps =
                 session.coverage.cut_at(selection, last.as_ref().map_or(Timestamp::MAX, |last| last.time));
             let carried = Carried { from: Some(session.question.time().from), gaps };
-            let cursor = last.map(|last| Cursor { snapshot: selection.snapshot.seq(), last, carried });
+            let given = session.question.cursor.as_ref().map_or(0, |it| it.given) + session.sent;
+            let last = last.filter(|_| session.question.lines_left != Some(session.sent));
+            let cursor = last.map(|last| Cursor { snapshot: selection.snapshot.seq(), last, carried, given });
             return Ok(cursor.map(|it| it.encode(&session.question.text, &session.local.config.cursor_key)));
         }
         let most_memory = session.local.config.merge_memory_bytes.min(session.memory() / 2);

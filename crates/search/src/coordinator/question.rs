@@ -47,6 +47,8 @@ pub struct Question {
     pub text: String,
     pub goal: Goal,
     pub cursor: Option<Cursor>,
+    /// What earlier pages have left of the query's own `limit`.
+    pub lines_left: Option<u64>,
     asked_to: Timestamp,
     /// Confirmed already, by a caller that has looked something up in it.
     pub snapshot: Option<Arc<Snapshot>>,
@@ -114,6 +116,7 @@ impl Question {
             text: String::new(),
             goal,
             cursor: None,
+            lines_left: None,
             asked_to: scope.time.to,
             snapshot: None,
             pin: None,
@@ -173,15 +176,21 @@ impl Question {
         if local.catalog.format() < spoor_catalog::SEVENTH {
             filters = filters.into_iter().map(Expr::in_sixth_format).collect();
         }
+        let lines_left = match query.pipeline {
+            Pipeline::Lines { limit: Some(limit), .. } => {
+                Some(limit.saturating_sub(cursor.as_ref().map_or(0, |it| it.given)))
+            }
+            _ => None,
+        };
         let goal = match &query.pipeline {
-            Pipeline::Lines { limit, fields } => Goal::Lines(LineGoal {
+            Pipeline::Lines { fields, .. } => Goal::Lines(LineGoal {
                 fields: match request.fields {
                     _ if request.exact_fields => Fields::Exactly(fields.clone()),
                     _ if !fields.is_empty() => Fields::Only(fields.clone()),
                     true => Fields::All,
                     false => Fields::None,
                 },
-                limit: request.limit.into_iter().chain(*limit).min(),
+                limit: request.limit.into_iter().chain(lines_left).min(),
                 ..LineGoal::default()
             }),
             _ if cursor.is_some() => return invalid("only lines can be paged with a cursor"),
@@ -214,6 +223,7 @@ impl Question {
             origins: query.origins.clone(),
             snapshot: request.snapshot,
             most_rows: request.limit,
+            lines_left,
             expiring: request.expiring,
             must_scan,
             uses_summaries,

@@ -128,6 +128,7 @@ impl<'a> Session<'a> {
             snapshot: snapshot.seq(),
             last,
             carried: Default::default(),
+            given: 0,
         });
         let rest = cursor.into_iter().fold(Question::clone(self.question), Question::after);
         let gather = Gather::new(self.local, &Arc::new(rest), snapshot)?;

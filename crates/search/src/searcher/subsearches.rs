@@ -13,13 +13,14 @@ use tokio::time::Instant;
 
 use crate::coordinator::Question;
 use crate::{
-    Cost, Event, Events, Explanation, GapCode, Reservation, SearchError, SearchRequest, Searcher, Stats,
-    Status, Uncovered,
+    Cost, Event, Events, Explanation, GapCode, GapReason, Reservation, SearchError, SearchRequest, Searcher,
+    Stats, Status, Uncovered,
 };
 
 /// Of one query, those inside others included.
 const MOST_SUBSEARCHES: usize = 16;
 const MOST_VALUE_BYTES: usize = 16 << 20;
+const LACKS_VALUES: &str = "in a subsearch: values may be missing, and with them lines of any time";
 const NOT_UTF8: &str = "a value is not UTF-8, so the lines that have it cannot be told";
 
 /// What the subsearches add to their query's summary, and what they hold until it has begun.
@@ -36,13 +37,15 @@ pub(super) struct Subsearches {
 }
 
 impl Subsearches {
-    /// An answer that was made from partial values may lack lines, or under `NOT` have too many.
-    pub fn added_to(self, events: Events) -> Events {
+    /// An answer that was made from partial values may lack lines anywhere in its `time`, or under `NOT` have too many.
+    pub fn added_to(self, events: Events, time: TimeRange) -> Events {
         if self.count == 0 {
             return events;
         }
         let Self { mut uncovered, mut warnings, stats, scans, .. } = self;
         uncovered.iter_mut().for_each(|gap| gap.reason.insert_str(0, "in a subsearch: "));
+        let codes = BTreeSet::from_iter(uncovered.iter().map(|gap| gap.code));
+        uncovered.extend(codes.into_iter().map(|code| GapReason::fixed(code, LACKS_VALUES).over("*", time)));
         let add = move |mut event| {
             if let Event::Summary(summary) = &mut event {
                 if !uncovered.is_empty() {

@@ -75,6 +75,23 @@ async fn a_cursor_goes_on_across_a_merge_and_names_a_file_replaced_meanwhile() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn all_pages_together_keep_to_the_querys_own_limit() {
+    let rig = mixed(Config::default()).await;
+    let query = format!("{BUSY} | limit 7");
+    let whole = rig.search(request(&query)).await;
+    assert_eq!((whole.lines.len(), whole.summary.cursor), (7, None));
+    for size in [1, 3, 7, 8] {
+        let (mut lines, mut cursor) = (Vec::new(), None);
+        while lines.len() <= 7 && (lines.is_empty() || cursor.is_some()) {
+            let page = rig.search(SearchRequest { limit: Some(size), cursor, ..request(&query) }).await;
+            lines.extend(page.lines);
+            cursor = page.summary.cursor;
+        }
+        assert_eq!(lines, whole.lines, "in pages of {size}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cursor_gives_nothing_of_a_source_that_is_forbidden_or_has_been_removed() {
     let rig = mixed(Config::default()).await;
     let cursor = rig.search(page(1, None)).await.summary.cursor;
