@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/exceptions.rs:75 (environment.now, the node's own clock).
 
-**It stands.** No fix has been tried.
+**Fix.** Its end is dated by [the cluster's clock](fast_clock_deletes_jobs.md), and the rule book goes by the store's time too.
 
-**Test.** `known_issue_fast_nodes_exception_outlasts_its_end`, which is expected to fail.
+**Test.** `a_fast_node_dates_and_judges_jobs_exceptions_and_tokens_by_the_store` and `so_does_a_slow_one` in `cli/tests/operation/clocks.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/tokens.rs:92 dates the end by the creating node's own clock.
 
-**It stands.** No fix has been tried.
+**Fix.** Tokens and sessions are dated and checked by [the cluster's clock](fast_clock_deletes_jobs.md).
 
-**Test.** `known_issue_fast_nodes_token_outlives_its_expiry`, which is expected to fail.
+**Test.** `a_fast_node_dates_and_judges_jobs_exceptions_and_tokens_by_the_store` and `so_does_a_slow_one` in `cli/tests/operation/clocks.rs`.

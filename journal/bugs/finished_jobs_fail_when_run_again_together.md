@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/job_runner/mod.rs:61 starts every job that needs running at once, and job_runner/attempt.rs:81 takes a table that lost its memory to other queries for a final failure.
 
-**It stands.** No fix has been tried.
+**Fix.** On each node, the jobs that have run before take turns. A first attempt that finds no memory left is tried again in that way. The cost is that a long job delays the others that must run again, as after its node has died.
 
-**Test.** `known_issue_finished_jobs_fail_when_run_again_together`, which is expected to fail.
+**Test.** `jobs_that_must_run_again_do_not_take_each_others_memory` in `cli/tests/operation/jobs.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/mcp/tools.rs:237 ignores alerts_by_itself.
 
-**It stands.** No fix has been tried.
+**Fix.** `can_fire` also asks whether the rule alerts by itself. An empty list of such a rule's alerts has a warning, on the command line too.
 
-**Test.** `known_issue_mcp_says_silent_rule_can_fire`, which is expected to fail.
+**Test.** `the_silence_of_a_rule_that_only_feeds_a_correlation_is_no_all_clear` in `cli/tests/operation/mcp.rs`.

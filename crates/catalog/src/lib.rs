@@ -6,6 +6,7 @@
 
 mod archive;
 mod catalog;
+mod clock;
 mod cluster;
 mod codec;
 mod config;
@@ -22,6 +23,7 @@ mod state;
 
 pub use archive::{Imported, export, import};
 pub use catalog::Catalog;
+pub use clock::{ClusterClock, ClusterTime};
 pub use cluster::{DEPUTY_KNOWN_WITHIN, Declined, LinkLooks, Member, Pin, signature_of};
 pub use config::Config;
 pub use error::CatalogError;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use spoor_alerts::Alerts;
 use spoor_backup::Restoring;
-use spoor_catalog::{Catalog, Member};
+use spoor_catalog::{Catalog, ClusterClock, Member};
 use spoor_indexer::{Hunter, Hunters, Indexer};
 use spoor_model::Environment;
 use spoor_net::{Dialer, Port, Services, Transport};
@@ -100,8 +100,12 @@ impl RunningNode {
         )
         .await?;
         spoor_alerts::seal_destinations(&catalog, &cluster_key, key_is_new, &environment).await?;
+        let place = Location::parse(&index_url)?;
+        let store_time = move || Cloud::of_this_process().time_at(&place, &Default::default());
+        let clock = ClusterClock::new(environment.clone(), store_time.clone());
         let tokens = match Tokens::new(
             catalog.clone(),
+            clock.clone(),
             environment.clone(),
             config.bootstrap_token.as_deref(),
             loopback,
@@ -127,14 +131,11 @@ impl RunningNode {
 
         let started_indexer = Arc::new(OnceLock::new());
         let started_node = Arc::new(OnceLock::new());
-        let place = spoor_store::Location::parse(&index_url)?;
         let scheme = if loopback && config.tls.is_none() { "http" } else { "https" };
         let alerting = spoor_alerts::Config {
             page_url: Some(config.public_url.clone().unwrap_or_else(|| format!("{scheme}://{me}"))),
             cluster_key,
-            store_clock: Arc::new(move || {
-                Some(Cloud::of_this_process().time_at(&place, &Default::default())?.from)
-            }),
+            store_clock: Arc::new(move || Some(store_time()?.from)),
             counting_bytes: (config.cores * COUNTING_BYTES_PER_CORE).clamp(512 << 20, 2 << 30),
             indexing_lag: indexing_lag(started_indexer.clone()),
             search: line_search(catalog.clone(), started_node.clone()),
@@ -224,13 +225,14 @@ impl RunningNode {
             searcher,
             indexer,
             alerts,
-            jobs: Jobs::new(catalog.clone(), environment.clone()),
+            jobs: Jobs::new(catalog.clone(), clock.clone(), environment.clone()),
             saved_searches: SavedSearches::of(catalog.clone()),
             tokens,
             provider,
             audit,
             upkeep: upkeep_config,
             environment,
+            clock,
             index: store,
             index_url: index_url.clone(),
             restoring,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use spoor_alerts::Alerts;
+use spoor_catalog::ClusterClock;
 use spoor_indexer::Indexer;
 use spoor_model::Environment;
 use spoor_search::Searcher;
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     pub audit: Audit,
     pub upkeep: spoor_upkeep::Config,
     pub environment: Environment,
+    pub clock: ClusterClock,
     pub index: spoor_store::Store,
     pub index_url: String,
     pub restoring: spoor_backup::Restoring,

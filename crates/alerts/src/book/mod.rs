@@ -395,7 +395,7 @@ impl RuleBook {
             saving.remove.clear();
         }
         let to_remove = saving.remove.clone();
-        let now = self.0.backend.environment.now();
+        let now = self.0.backend.shared_time();
         let outcomes = self.change(if_lost, move |edition| {
             let _also_if_the_caller_has_left = &turn;
             let (next, outcomes) = edition.with_saving(&rules, &saving, now)?;
@@ -457,7 +457,7 @@ impl RuleBook {
         let sources =
             snapshot.sources().map(|it| Ok((it.source.clone(), recognised(&snapshot, it.source.id)?.1)));
         let sources: Vec<_> = sources.collect::<Result<_>>()?;
-        let (lists, now) = (List::all(&snapshot)?, self.0.backend.environment.now());
+        let (lists, now) = (List::all(&snapshot)?, self.0.backend.shared_time());
         compute(move || {
             let describe = |(id, loaded): (&String, &std::result::Result<Rule, Refusal>)| {
                 let (page, rule) = (&edition.pages[id], loaded.as_ref().ok());

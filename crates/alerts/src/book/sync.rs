@@ -76,7 +76,7 @@ impl RuleBook {
                 "a folder with no rule is not synced, since that would remove them all".to_owned(),
             ));
         }
-        let (turn, now) = (self.0.loading.clone().lock_owned().await, self.0.backend.environment.now());
+        let (turn, now) = (self.0.loading.clone().lock_owned().await, self.0.backend.shared_time());
         let saved = self.as_written(&*self.0.backend.catalog.confirmed().await?).await?;
         let format = self.0.backend.catalog.format();
         if format < SIXTH {

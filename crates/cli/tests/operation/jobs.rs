@@ -244,3 +244,23 @@ fn files_in(folder: PathBuf) -> Vec<Vec<u8>> {
     let paths = std::fs::read_dir(folder).into_iter().flatten().map(|entry| entry.unwrap().path());
     paths.flat_map(|it| if it.is_dir() { files_in(it) } else { Vec::from_iter(std::fs::read(it)) }).collect()
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn jobs_that_must_run_again_do_not_take_each_others_memory() {
+    let scratch = tempfile::tempdir().unwrap();
+    let node_args = vec!["--cores=2".into(), "--search-memory=96MB".into()];
+    let cluster = Cluster::start(Setup { node_args, ..setup(scratch.path()) }, 1).await.unwrap();
+    add_log(&cluster, "web", &String::from_iter((0..60_000).map(|n| format!("{{\"url\":\"/{n:0200}\"}}\n"))))
+        .await;
+    cluster.wait_until_indexed().await.unwrap();
+    let mut ids = Vec::new();
+    for _ in 0..8 {
+        ids.push(detach(&cluster, &["* | count by url | where count > 1"]).await);
+        assert_eq!(result(&cluster, &[ids.last().unwrap()]).await.0, 1);
+    }
+    cluster.run(&["source", "set", "web", "--exclude", "*.bak"]).await.unwrap();
+    for id in &ids {
+        let (code, said) = result(&cluster, &[id]).await;
+        assert_eq!(code, 1, "{said}");
+    }
+}

@@ -7,6 +7,7 @@ mod backtests;
 mod backup;
 mod bodies;
 mod changed;
+mod clocks;
 mod credentials;
 mod feeds;
 mod in_use;

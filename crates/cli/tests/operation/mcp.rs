@@ -100,6 +100,20 @@ async fn the_alerts_of_an_unknown_rule_are_no_all_clear() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_silence_of_a_rule_that_only_feeds_a_correlation_is_no_all_clear() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "2026-03-01T00:00:00Z hello\n").await;
+    let many =
+        "id: many\ncorrelation: {type: event_count, rules: [read], timespan: 10m, condition: {gte: 50}}\n";
+    add_rules(&cluster, &format!("id: read\nquery: mimikatz\n---\n{many}")).await;
+    for (rule, alerts) in [("read", false), ("many", true)] {
+        assert_eq!(call(&cluster, "rules", json!({ "text": rule })).await["rules"][0]["can_fire"], alerts);
+        assert_eq!(call(&cluster, "alerts", json!({ "rule": rule })).await["notes"] == json!([]), alerts);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_model_a_job_and_a_saved_search_can_use_a_stored_list() {
     let scratch = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();

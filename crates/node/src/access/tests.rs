@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use object_store::memory::InMemory;
-use spoor_catalog::{Catalog, Config, FIFTH, Member, Proviso, latest_format};
-use spoor_model::{Environment, Timestamp};
+use spoor_catalog::{Catalog, ClusterClock, Config, FIFTH, Member, Proviso, latest_format};
+use spoor_model::Environment;
 use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_store::Store;
@@ -35,10 +35,14 @@ async fn start(count: u64, latest_format: u16) -> (Vec<Node>, Network) {
         let catalog =
             Catalog::start(Arc::new(store.clone()), transport, &services, me, environment.clone(), config);
         let catalog = catalog.await.unwrap();
-        let tokens = Tokens::new(catalog.clone(), environment, Some("secret"), true).unwrap();
+        let tokens = Tokens::new(catalog.clone(), clock(), environment, Some("secret"), true).unwrap();
         nodes.push(Node { catalog, tokens, store });
     }
     (nodes, network)
+}
+
+fn clock() -> ClusterClock {
+    ClusterClock::new(Environment::system(), || None)
 }
 
 fn staff(sources: &str) -> Grant {
@@ -83,8 +87,11 @@ async fn nothing_that_format_5_does_not_know_is_stored_while_it_is_in_force() {
         node.tokens.begin_session(session_of("ada")).await.err(),
         node.tokens.create(staff("aws-*"), None).await.err(),
         node.tokens.create(Grant { role: Role::Analyst, ..staff("web") }, None).await.err(),
-        node.tokens.create(staff("web"), Some(Timestamp::MAX)).await.err(),
-        Jobs::new(node.catalog.clone(), Environment::system()).add(&caller, Default::default()).await.err(),
+        node.tokens.create(staff("web"), Some(clock().now())).await.err(),
+        Jobs::new(node.catalog.clone(), clock(), Environment::system())
+            .add(&caller, Default::default())
+            .await
+            .err(),
         SavedSearches::of(node.catalog.clone()).save(&caller, search).await.err(),
     ];
     for refusal in refusals {
@@ -166,7 +173,7 @@ async fn a_group_that_is_added_again_revives_no_session() {
         assert!(is_let_in(&node, &secret).await && listed().await == 1);
         match is_removed {
             true => groups::remove(&node.catalog, "staff").await.unwrap(),
-            false => node.tokens.withdraw_name("old", Environment::system().now()).await.unwrap(),
+            false => node.tokens.withdraw_name("old").await.unwrap(),
         }
         assert_eq!(listed().await, 0);
         groups::save(&node.catalog, staff("pci")).await.unwrap();

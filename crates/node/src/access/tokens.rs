@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Catalog, Command, Proviso, RegisterUpdate, Snapshot};
+use spoor_catalog::{Catalog, ClusterClock, ClusterTime, Command, Proviso, RegisterUpdate, Snapshot};
 use spoor_model::{Environment, Seq, Timestamp};
 
 use super::secret::{name_in, new_secret, sha256};
@@ -60,6 +60,7 @@ pub(crate) enum Pass {
 
 pub(crate) struct Tokens {
     catalog: Catalog,
+    clock: ClusterClock,
     environment: Environment,
     bootstrap_sha256: Option<String>,
     loopback: bool,
@@ -80,13 +81,14 @@ impl Tokens {
     /// That one keeps its own rights, and can be revoked.
     pub fn new(
         catalog: Catalog,
+        clock: ClusterClock,
         environment: Environment,
         bootstrap: Option<&str>,
         loopback: bool,
     ) -> anyhow::Result<Self> {
         let given = bootstrap.map(str::trim).filter(|secret| !secret.is_empty());
         let bootstrap_sha256 = given.filter(|secret| name_in(secret).is_none()).map(sha256);
-        let tokens = Self { catalog, environment, bootstrap_sha256, loopback };
+        let tokens = Self { catalog, clock, environment, bootstrap_sha256, loopback };
         if !tokens.exist() {
             anyhow::ensure!(
                 given.is_none(),
@@ -160,14 +162,15 @@ impl Tokens {
     pub fn check(&self, pass: &Pass) -> Result<(), ApiError> {
         match pass {
             Pass::Open if self.required() => Err(token_needed()),
-            Pass::Stored { expires_at: Some(end), .. } if *end <= self.environment.now() => {
+            Pass::Stored { expires_at: Some(end), .. } if self.clock.now().has_reached(*end) => {
                 Err(ApiError::new(StatusCode::UNAUTHORIZED, format!("the token expired at {end}")))
             }
             Pass::Stored { proviso, .. } if !proviso.holds_in(&self.catalog.latest()) => {
                 Err(unknown_or_revoked())
             }
             Pass::Session(it)
-                if it.expires_at <= self.environment.now() || !it.own.holds_in(&self.catalog.latest()) =>
+                if self.clock.now().has_reached(it.expires_at)
+                    || !it.own.holds_in(&self.catalog.latest()) =>
             {
                 Err(session_over())
             }
@@ -184,8 +187,8 @@ impl Tokens {
         let mut changes = self.catalog.changes();
         while self.check(pass).is_ok() {
             let left = match pass {
-                Pass::Session(session) => session.expires_at.since(self.environment.now()),
-                Pass::Stored { expires_at: Some(end), .. } => end.since(self.environment.now()),
+                Pass::Session(session) => self.clock.now().until(session.expires_at),
+                Pass::Stored { expires_at: Some(end), .. } => self.clock.now().until(*end),
                 _ => Duration::MAX,
             };
             if let Ok(changed) = tokio::time::timeout(left, changes.changed()).await {
@@ -195,7 +198,7 @@ impl Tokens {
     }
 
     /// Gives the secret, which is not kept.
-    pub async fn create(&self, grant: Grant, expires_at: Option<Timestamp>) -> Result<String, ApiError> {
+    pub async fn create(&self, grant: Grant, expires_at: Option<ClusterTime>) -> Result<String, ApiError> {
         if [BOOTSTRAP, LOCAL].contains(&&*grant.name) {
             let name = &grant.name;
             return Err(ApiError::invalid(format!(
@@ -217,7 +220,7 @@ impl Tokens {
         if expires_at.is_some() {
             require_sixth_format(&self.catalog, "a token that expires")?;
         }
-        let now = self.environment.now();
+        let (now, expires_at) = (self.clock.now().timestamp(), expires_at.map(ClusterTime::timestamp));
         let stands =
             |token: &Stored| token.revoked_at.is_none() && token.expires_at.is_none_or(|end| now < end);
         if previous.as_ref().is_some_and(|(_, token)| stands(token)) {
@@ -241,15 +244,15 @@ impl Tokens {
         sessions::end(&self.catalog, session).await
     }
 
-    pub async fn revoke(&self, name: &str, now: Timestamp) -> Result<(), ApiError> {
+    pub async fn revoke(&self, name: &str) -> Result<(), ApiError> {
         let (version, token) = stored(&*self.catalog.confirmed().await?, name)
             .ok_or_else(|| ApiError::no_such("token", name))?;
-        self.save(&token.revoked(now), Some(version)).await
+        self.save(&token.revoked(self.clock.now().timestamp()), Some(version)).await
     }
 
     /// Before a removed source's name is given to another, takes it from the tokens and groups that were made for the old one.
-    pub async fn withdraw_name(&self, source: &str, now: Timestamp) -> Result<(), ApiError> {
-        let snapshot = self.catalog.confirmed().await?;
+    pub async fn withdraw_name(&self, source: &str) -> Result<(), ApiError> {
+        let (snapshot, now) = (self.catalog.confirmed().await?, self.clock.now().timestamp());
         if snapshot.source_named(source).is_some() {
             return Ok(());
         }

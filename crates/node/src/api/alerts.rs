@@ -134,7 +134,11 @@ pub(super) async fn warning_on_rule(node: &Node, caller: &Caller, id: &str) -> O
     }
     let (set, broken) = (book.for_snapshot(&snapshot).await.ok()?, book.broken(&snapshot).await.ok()?);
     let is_saved = set.get(id).is_some() || broken.iter().any(|it| it == id);
-    (!is_saved || is_hidden(&set, caller, id)).then_some(match list {
+    if is_saved && !is_hidden(&set, caller, id) {
+        let is_silent = set.get(id).is_some_and(|it| it.is_enabled() && !set.alerts_by_itself(it));
+        return is_silent.then_some("that rule raises no alerts by itself, and only serves other rules");
+    }
+    Some(match list {
         Some(_) => "no saved rule has that ID; a list's alerts have the rule `list/NAME`",
         None => "no saved rule has that ID; `spoor rule list` shows each title's",
     })

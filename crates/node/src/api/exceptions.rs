@@ -73,7 +73,7 @@ pub(super) async fn add(
             Vec::from_iter(asked.fields.iter().cloned()).join(", ")
         )),
         json!(caller.shown_name()),
-        node.environment.now().plus(lasts),
+        node.clock.now().plus(lasts).timestamp(),
         json!(alert.rule),
         json!(values),
     );

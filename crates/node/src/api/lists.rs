@@ -232,7 +232,7 @@ fn describe(node: &Node, list: List, snapshot: &Snapshot, caller: &Caller) -> Re
         expires_seconds: seconds(list.settings.expires),
         updated_at: list.updated_at,
         next_expiry: list.next_expiry(),
-        warning: list.warning(node.environment.now()).or_else(unknown_source),
+        warning: list.warning(node.clock.now().timestamp()).or_else(unknown_source),
         tags: list.settings.tags,
         sources: is_unlimited.then_some(list.settings.sources),
         dedup_by: list.settings.dedup_by,

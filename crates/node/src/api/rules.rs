@@ -173,7 +173,7 @@ pub(super) async fn test(State(node): Shared, caller: Caller, Queued(test, uploa
         Some(name) => vec![caller.source_named(&snapshot, name)?.source.clone()],
         None => caller.default_sources(&snapshot).map(|state| state.source.clone()).collect(),
     };
-    let (saved, now) = (node.alerts.rules().for_snapshot(&snapshot).await?, node.environment.now());
+    let (saved, now) = (node.alerts.rules().for_snapshot(&snapshot).await?, node.clock.now().timestamp());
     let principal = on_behalf_of(&caller, SearchRequest::default())?.principal;
     let memory = node.searcher.reserve(&principal);
     let (cancelled, shared, asker) = (CancellationToken::new(), node.clone(), caller.clone());

@@ -53,7 +53,7 @@ pub(super) async fn finish(
 ) -> Reply<Json<Value>> {
     let provider = provider_of(&node)?;
     let (person, groups) = provider.finish(read_small(body).await?).await?;
-    let (caller, created_at) = (Caller::signing_on(person.clone(), address), node.environment.now());
+    let (caller, created_at) = (Caller::signing_on(person.clone(), address), node.clock.now().timestamp());
     let expires_at = created_at.plus(provider.settings.session_length);
     // Like any change, it runs to its end and its audit record even if its client leaves.
     let change = async move {
@@ -69,7 +69,7 @@ pub(super) async fn finish(
 }
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
-    Ok(body::list(sessions::list(node.catalog.whole(&caller)?, node.environment.now()).await?))
+    Ok(body::list(sessions::list(node.catalog.whole(&caller)?, node.clock.now().timestamp()).await?))
 }
 
 pub(super) async fn end_own(State(node): Shared, caller: Caller) -> Reply<Json<Value>> {

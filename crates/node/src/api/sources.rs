@@ -251,7 +251,7 @@ impl NewSource {
         let details = json!({ "name": self.name, "url": self.url, "settings": self.settings });
         let change = Change::record(node, caller, "source.add", details).await?;
         let add = async {
-            node.tokens.withdraw_name(&self.name, node.environment.now()).await?;
+            node.tokens.withdraw_name(&self.name).await?;
             Reply::Ok(node.indexer.add_checked_source(checked).await?)
         };
         change.make(add, |source| json!({ "id": source.id, "url": source.url })).await

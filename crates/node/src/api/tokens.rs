@@ -7,6 +7,7 @@ use axum::Json;
 use axum::extract::{Path, State};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use spoor_catalog::ClusterTime;
 
 use super::body::{self, Input};
 use super::change::Change;
@@ -89,13 +90,14 @@ pub(super) async fn create(
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
     let grant = Grant { name, role, sources };
-    let expires_at = expires.as_deref().map(life).transpose()?.map(|life| node.environment.now().plus(life));
+    let end = expires.as_deref().map(life).transpose()?.map(|life| node.clock.now().plus(life));
+    let expires_at = end.map(ClusterTime::timestamp);
     check_name("token", &grant.name)?;
     let warnings = check_rights(&node, &caller, "token", &grant).await?;
     let mut details = json!(grant);
     details["expires_at"] = json!(expires_at);
     let change = Change::record(&node, &caller, "token.create", details).await?;
-    let secret = change.make(node.tokens.create(grant.clone(), expires_at), |_| json!({})).await?;
+    let secret = change.make(node.tokens.create(grant.clone(), end), |_| json!({})).await?;
     Ok(Json(json!({ "name": grant.name, "token": secret, "expires_at": expires_at, "warnings": warnings })))
 }
 
@@ -106,6 +108,6 @@ pub(super) async fn revoke(
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
     let change = Change::record_urgent(&node, &caller, "token.revoke", json!({ "name": name })).await?;
-    change.make(node.tokens.revoke(&name, node.environment.now()), |()| json!({})).await?;
+    change.make(node.tokens.revoke(&name), |()| json!({})).await?;
     Ok(Json(json!({ "revoked": name })))
 }

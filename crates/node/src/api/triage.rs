@@ -113,7 +113,7 @@ pub(super) async fn noise(State(node): Shared, caller: Caller, Params(params): P
             "a rule's noise is of every source, so a token limited to some cannot see it",
         ));
     }
-    let since = params.since.unwrap_or(node.environment.now().minus(USUAL_NOISE_SPAN));
+    let since = params.since.unwrap_or(node.clock.now().timestamp().minus(USUAL_NOISE_SPAN));
     let mut noise = node.alerts.noise(since).await?;
     let rules = node.alerts.rules().as_written(&node.catalog.latest(&caller)).await?;
     let may_read = |source: &str| caller.may_read(source);

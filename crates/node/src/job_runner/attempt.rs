@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use spoor_catalog::{Catalog, Pin};
 use spoor_model::ObjectId;
+use spoor_query::TooLarge;
 use spoor_search::{Event, Events, SearchError, SearchRequest};
 
 use crate::error::ApiError;
@@ -31,7 +32,7 @@ pub(super) async fn run(node: &Node, catalog: &Catalog, mut stored: Stored) -> R
 }
 
 async fn claim_and_search(node: &Node, catalog: &Catalog, stored: &mut Stored) -> Result<Outcome, ApiError> {
-    let job = &mut stored.job;
+    let (is_first, job) = (!stored.job.has_run(), &mut stored.job);
     (job.attempts, job.node, job.outcome) = (job.attempts + 1, Some(catalog.me().address.clone()), None);
     let pass = job.caller.pass.clone();
     stored.blobs.clear();
@@ -44,6 +45,8 @@ async fn claim_and_search(node: &Node, catalog: &Catalog, stored: &mut Stored) -
         searched = search(node, catalog, stored) => match searched {
             Ok(answered) => Ok(answered),
             Err(error) if error.is_passing() => Err(error),
+            // Other jobs may have had the memory, and the next attempt waits for its turn.
+            Err(error) if is_first && error.message() == TooLarge::Budget.to_string() => Err(error),
             Err(error) => Ok(Outcome::Failed(error.message().to_owned())),
         },
     }

@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use spoor_catalog::{Catalog, Snapshot};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
@@ -15,6 +16,9 @@ use crate::state::Node;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(5);
+
+/// Jobs that run again take turns. One change makes many due at once, and together they would exhaust the memory.
+type Turn = Arc<tokio::sync::Mutex<()>>;
 
 struct Known {
     stored: Stored,
@@ -29,10 +33,10 @@ pub(crate) fn start(node: Arc<Node>, catalog: Catalog) {
 }
 
 async fn supervise(node: &Arc<Node>, catalog: &Catalog) {
-    let mut known = HashMap::<String, Known>::new();
+    let (mut known, again) = (HashMap::<String, Known>::new(), Arc::default());
     loop {
         known = refreshed(known, catalog);
-        known.values_mut().for_each(|job| tend(node, catalog, job));
+        known.values_mut().for_each(|job| tend(node, catalog, &again, job));
         sleep(INTERVAL).await;
     }
 }
@@ -51,19 +55,25 @@ fn refreshed(mut known: HashMap<String, Known>, catalog: &Catalog) -> HashMap<St
     jobs.collect()
 }
 
-fn tend(node: &Arc<Node>, catalog: &Catalog, Known { stored, task }: &mut Known) {
+fn tend(node: &Arc<Node>, catalog: &Catalog, again: &Turn, Known { stored, task }: &mut Known) {
     if !is_ours(catalog, stored) {
         *task = None;
         return;
     }
-    let left = stored.job.expires_at().since(node.environment.now());
-    let has_work = || left.is_zero() || stored.job.progress(&catalog.latest()) == Progress::Running;
+    let (now, end, snapshot) = (node.clock.now(), stored.job.expires_at(), catalog.latest());
+    let left = now.until(end);
+    let has_work = || match left.is_zero() {
+        // Even the store's clock may be wrong for a moment.
+        true => end <= snapshot.credible(now.timestamp()),
+        false => stored.job.progress(&snapshot) == Progress::Running,
+    };
     if task.as_ref().is_none_or(AbortOnDropHandle::is_finished) && has_work() {
         *task = Some(AbortOnDropHandle::new(tokio::spawn(work_on(
             node.clone(),
             catalog.clone(),
             stored.clone(),
             left,
+            again.clone(),
         ))));
     }
 }
@@ -77,11 +87,15 @@ fn is_ours(catalog: &Catalog, Stored { id, job, .. }: &Stored) -> bool {
     }
 }
 
-async fn work_on(node: Arc<Node>, catalog: Catalog, stored: Stored, left: Duration) {
+async fn work_on(node: Arc<Node>, catalog: Catalog, stored: Stored, left: Duration, again: Turn) {
     let id = stored.id.clone();
+    let run = async |stored: Stored| {
+        let _turn = OptionFuture::from(stored.job.has_run().then(|| again.lock())).await;
+        attempt::run(&node, &catalog, stored).await
+    };
     let outcome = match left.is_zero() {
         true => stored.delete(&catalog).await.map_err(Into::into),
-        false => tokio::time::timeout(left, attempt::run(&node, &catalog, stored)).await.unwrap_or(Ok(())),
+        false => tokio::time::timeout(left, run(stored)).await.unwrap_or(Ok(())),
     };
     if let Err(error) = outcome {
         tracing::warn!(job = id, error = error.message(), "a detached search is left to a later attempt");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{Snapshot, SourceState};
+use spoor_catalog::{ClusterTime, Snapshot, SourceState};
 use spoor_model::{Seq, SourceId, TimeRange, Timestamp};
 use spoor_search::SearchRequest;
 
@@ -58,8 +58,12 @@ pub(crate) struct Extent {
 }
 
 impl Job {
-    pub fn new(request: SearchRequest, caller: Caller, created_at: Timestamp) -> Self {
-        Self { request, caller, created_at, attempts: 0, node: None, outcome: None }
+    pub fn new(request: SearchRequest, caller: Caller, now: ClusterTime) -> Self {
+        Self { request, caller, created_at: now.timestamp(), attempts: 0, node: None, outcome: None }
+    }
+
+    pub fn has_run(&self) -> bool {
+        self.node.is_some()
     }
 
     pub fn expires_at(&self) -> Timestamp {

@@ -8,7 +8,7 @@ mod job;
 mod stored;
 
 use axum::http::StatusCode;
-use spoor_catalog::{Catalog, CommitError, Snapshot};
+use spoor_catalog::{Catalog, ClusterClock, CommitError, Snapshot};
 use spoor_model::Environment;
 use spoor_search::SearchRequest;
 
@@ -26,6 +26,7 @@ const JOBS_OF_A_USER_MAX: usize = 20;
 /// The jobs as handlers get them: each only for a caller who may see it.
 pub(crate) struct Jobs {
     catalog: Catalog,
+    clock: ClusterClock,
     environment: Environment,
     /// Or a burst of requests would each see room for one more.
     adding: tokio::sync::Mutex<()>,
@@ -39,8 +40,8 @@ pub(crate) struct Found {
 }
 
 impl Jobs {
-    pub fn new(catalog: Catalog, environment: Environment) -> Self {
-        Self { catalog, environment, adding: Default::default() }
+    pub fn new(catalog: Catalog, clock: ClusterClock, environment: Environment) -> Self {
+        Self { catalog, clock, environment, adding: Default::default() }
     }
 
     pub async fn add(&self, caller: &Caller, request: SearchRequest) -> Result<Described, ApiError> {
@@ -55,8 +56,9 @@ impl Jobs {
             )));
         }
         let _turn = self.adding.lock().await;
-        let owners =
-            Vec::from_iter(Stored::all_in(&self.catalog.latest()).map(|it| it.job.caller.identity()));
+        let (snapshot, now) = (self.catalog.latest(), self.clock.now());
+        let kept = Stored::all_in(&snapshot).filter(|it| !now.has_reached(it.job.expires_at()));
+        let owners = Vec::from_iter(kept.map(|it| it.job.caller.identity()));
         let (owner, full) = (caller.identity(), |message| Err(ApiError::new(StatusCode::CONFLICT, message)));
         if owners.iter().filter(|it| **it == owner).count() >= JOBS_OF_A_USER_MAX {
             return full(format!("you have {JOBS_OF_A_USER_MAX} jobs; remove one with `spoor query cancel`"));
@@ -64,7 +66,7 @@ impl Jobs {
             return full(format!("the cluster has {JOBS_MAX} jobs; wait until one expires or is removed"));
         }
         let id = format!("job-{:016x}", self.environment.random());
-        let job = Job::new(request, caller.clone(), self.environment.now());
+        let job = Job::new(request, caller.clone(), self.clock.now());
         let mut stored = Stored { id, version: None, job, blobs: Vec::new() };
         stored.save(&self.catalog).await?;
         Ok(stored.describe(&self.catalog.latest()))
@@ -114,7 +116,7 @@ impl Jobs {
 
     /// One that has expired may still await its deletion.
     fn shows(&self, Stored { job, .. }: &Stored, caller: &Caller) -> bool {
-        self.environment.now() < job.expires_at()
+        !self.clock.now().has_reached(job.expires_at())
             && (caller.sees_others_searches() || caller.identity() == job.caller.identity())
     }
 }

@@ -74,8 +74,8 @@ async fn hunt(node: &Node, caller: &Caller, hunt: Hunt) -> Reply<SizedAnswer> {
     let mut request = SearchRequest {
         query: hunt.query,
         is_from_relative: hunt.from.as_ref().is_some_and(Moment::is_relative),
-        from: time_of(hunt.from, node.environment.now())?,
-        to: time_of(hunt.to, node.environment.now())?,
+        from: time_of(hunt.from, node.clock.now().timestamp())?,
+        to: time_of(hunt.to, node.clock.now().timestamp())?,
         sources: not_empty("sources", hunt.sources)?,
         limit: Some(checked_limit(hunt.limit)?),
         cursor: hunt.cursor,
@@ -113,8 +113,8 @@ async fn gives_table(
 async fn sweep(node: &Node, caller: &Caller, sweep: Sweep) -> Reply<SizedAnswer> {
     let request = SweepRequest {
         indicators: not_empty("indicators", Some(sweep.indicators))?.unwrap_or_default(),
-        from: time_of(sweep.from, node.environment.now())?,
-        to: time_of(sweep.to, node.environment.now())?,
+        from: time_of(sweep.from, node.clock.now().timestamp())?,
+        to: time_of(sweep.to, node.clock.now().timestamp())?,
         sources: not_empty("sources", sweep.sources)?,
         ..SweepRequest::default()
     };
@@ -201,7 +201,7 @@ async fn fields(node: &Node, caller: &Caller, Fields { source, filter }: Fields)
 
 async fn alerts(node: &Node, caller: &Caller, asked: Alerts) -> Reply<SizedAnswer> {
     let Alerts { rule, source, min_level, status, since, limit, cursor } = asked;
-    let (limit, since) = (checked_limit(limit)?, time_of(since, node.environment.now())?);
+    let (limit, since) = (checked_limit(limit)?, time_of(since, node.clock.now().timestamp())?);
     let params = json!({
         "rule": rule, "source": source, "min_level": min_level, "status": status,
         "since": since, "cursor": cursor, "newest_first": true,
@@ -230,11 +230,14 @@ async fn alerts(node: &Node, caller: &Caller, asked: Alerts) -> Reply<SizedAnswe
 
 async fn rules(node: &Node, caller: &Caller, Rules { text }: Rules) -> Reply<SizedAnswer> {
     let (text, mut answer) = (text.unwrap_or_default().to_lowercase(), SizedAnswer::with_lists(&["rules"]));
-    for rule in api::rules::visible(node, caller).await? {
+    let visible = api::rules::visible(node, caller).await?;
+    let set = node.alerts.rules().for_snapshot(&node.catalog.latest(caller)).await?;
+    for rule in visible {
         let RuleInfo { id, title, level, tags, .. } = &*rule.info;
         if [id, title].into_iter().chain(tags).any(|it| it.to_lowercase().contains(&text)) {
             // Or its silence would pass for an all-clear.
-            let can_fire = rule.enabled && rule.error.is_none() && !rule.fed_by.is_empty();
+            let alerts = set.get(id).is_some_and(|it| set.alerts_by_itself(it));
+            let can_fire = alerts && rule.enabled && rule.error.is_none() && !rule.fed_by.is_empty();
             answer.add("rules", json!({ "id": id, "title": title, "level": level, "can_fire": can_fire }));
         }
     }
