@@ -31,6 +31,10 @@ pub(super) enum Stated {
 }
 
 impl Stated {
+    pub fn is_time(self) -> bool {
+        !matches!(self, Self::Nothing | Self::Own(FoundTime::None))
+    }
+
     fn after(self, above: InForce, rules: &TimeRules) -> InForce {
         /// Logs run forward, but for the jostling of their writers.
         const DISORDER: Duration = Duration::from_mins(5);

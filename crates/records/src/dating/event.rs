@@ -66,8 +66,10 @@ impl Record<'_> {
     }
 
     /// False for a line that only continues another, as those of a stack trace do.
+    #[inline]
     pub fn states_time(&self) -> bool {
-        !matches!(self.stated_time(), Stated::Nothing | Stated::Own(FoundTime::None))
+        debug_assert_eq!(self.dating().is_stated, self.stated_time().is_time());
+        self.dating().is_stated
     }
 
     pub(crate) fn written_time(&self) -> Option<Written> {
@@ -80,28 +82,36 @@ impl Record<'_> {
     }
 
     #[inline]
-    fn dating(&self) -> Dating {
-        *self.parser.time.get_or_init(|| match in_usual_place(self.view(), self.context) {
+    fn dating(&self) -> &Dating {
+        self.parser.time.get_or_init(|| self.find_time())
+    }
+
+    /// Inlined into the cell's cold path, it would be compiled for size.
+    #[inline(never)]
+    fn find_time(&self) -> Dating {
+        match in_usual_place(self.view(), self.context) {
             Some(dating) if !self.is_aside() => dating,
             _ => self.find_unusual_time(),
-        })
+        }
     }
 
     #[inline(never)]
     fn find_unusual_time(&self) -> Dating {
         if self.is_aside() {
-            return Dating { time: continuation::stored_for_asides(self.context).into(), lacks_zone: false };
+            let time = continuation::stored_for_asides(self.context).into();
+            return Dating { time, lacks_zone: false, is_stated: self.stated_time().is_time() };
         }
         let located = locate(self.view(), self.plain_line(), self.context);
         let unzoned = located.as_ref().map(|it| it.written).filter(|it| self.context.time.lacks_zone(*it));
-        let time = match self.stated_by(located) {
+        let stated = self.stated_by(located);
+        let time = match stated {
             Stated::Own(time) => time,
             stated => continuation::inherit(self, stated),
         };
         // A date that the line only mentions has not become its time.
         let lacks_zone = unzoned
             .is_some_and(|it| time.value().is_some() && self.context.time.place(it).value() == time.value());
-        Dating { time, lacks_zone }
+        Dating { time, lacks_zone, is_stated: stated.is_time() }
     }
 
     #[inline]

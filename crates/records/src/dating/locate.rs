@@ -105,7 +105,7 @@ const USUAL_SIGNATURES: [u16; USUAL_FIELDS.len()] = signatures(USUAL_FIELDS);
 #[inline(always)]
 pub(super) fn in_usual_place(view: View<'_>, context: &Context) -> Option<Dating> {
     let (rules, table) = (&context.time, view.table);
-    let sure = |time, lacks_zone| Dating { time: FoundTime::Sure(time), lacks_zone };
+    let sure = |time, lacks_zone| Dating { time: FoundTime::Sure(time), lacks_zone, is_stated: true };
     if rules.settings.field.is_some() || rules.settings.format.is_some() || context.layout.is_cloudwatch() {
         return None;
     }

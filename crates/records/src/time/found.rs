@@ -211,4 +211,6 @@ impl From<Option<Timestamp>> for FoundTime {
 pub(crate) struct Dating {
     pub time: FoundTime,
     pub lacks_zone: bool,
+    /// False for a line that only continues another.
+    pub is_stated: bool,
 }

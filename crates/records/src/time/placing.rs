@@ -19,8 +19,26 @@ impl TimeRules {
         self.file_time.plus(2 * DAY)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn place(&self, written: Written) -> FoundTime {
+        match written {
+            // It leaves nothing to a setting or a guess.
+            Written::Civil(
+                civil @ Civil {
+                    year: Some(year),
+                    offset: Some(offset),
+                    zone: Zone::Unnamed,
+                    may_be_day_first: false,
+                    may_be_year_first: false,
+                    ..
+                },
+            ) => usual::at_offset(civil, year, offset).into(),
+            _ => self.place_any(written),
+        }
+    }
+
+    #[inline(never)]
+    fn place_any(&self, written: Written) -> FoundTime {
         match written {
             Written::Instant(time) if self.is_far_fetched(time) => FoundTime::Likely(time, Guess::Number),
             Written::Instant(time) => FoundTime::Sure(time),
