@@ -35,6 +35,15 @@ pub(super) fn add_own_lines(
     {
         return Own(None);
     }
+    let may_have = |name: &str| table.nodes.may_have(signature_of(name.as_bytes()));
+    if table.declared.is_unset() && table.line_key.is_none() && !FieldPath::WRAPPERS.into_iter().any(may_have) {
+        return Own(None);
+    }
+    add_lines(raw, columns, is_json, table, copy)
+}
+
+#[inline(never)]
+fn add_lines(raw: &[u8], columns: Option<&[String]>, is_json: bool, table: &mut Table, copy: &mut Vec<u8>) -> Own {
     let view = table.view(raw, columns.unwrap_or_default());
     let declared = table.declared.paths().find_map(|path| text_at(view, path));
     if let Some(node) = declared {
@@ -58,8 +67,9 @@ fn names(table: &Table) -> impl Iterator<Item = &'static str> + use<> {
 /// EventBridge holds an event as an object, and not as text.
 #[inline]
 fn bridged_event(view: View<'_>) -> Option<Wrapper> {
+    view.find(b"detail-type").next()?;
     let at_top = |path: &[u8]| view.find(path).next();
-    let node = at_top(b"detail-type").and_then(|_| at_top(b"source")).and_then(|_| at_top(b"detail"))?;
+    let node = at_top(b"source").and_then(|_| at_top(b"detail"))?;
     let event = Some(view.value(node)).filter(|it| it.kind == Kind::Object)?;
     Some(Wrapper { node, json_bytes: Some(event.bytes.len()), is_declared: false })
 }

@@ -6,13 +6,22 @@
 use crate::FieldPath;
 use crate::table::Table;
 use crate::table::move_under;
-use crate::table::nodes::{KeyHome, Kind, Node};
+use crate::table::nodes::{KeyHome, Kind, Node, signature_of};
 use crate::text::Span;
+
+const MAP: &[u8] = b"unmapped";
 
 #[inline]
 pub(super) fn respell_deep_keys(raw: &[u8], table: &mut Table) {
+    if table.nodes.may_have(signature_of(MAP)) || !table.wrappers.is_empty() {
+        respell(raw, table);
+    }
+}
+
+#[inline(never)]
+fn respell(raw: &[u8], table: &mut Table) {
     let top = table.view(raw, &[]);
-    let Some(map) = std::iter::once(top).chain(top.unwrapped()).find_map(|it| it.find(b"unmapped").next())
+    let Some(map) = std::iter::once(top).chain(top.unwrapped()).find_map(|it| it.find(MAP).next())
     else {
         return;
     };

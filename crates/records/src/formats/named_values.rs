@@ -4,7 +4,7 @@
 use crate::edition::Change;
 use crate::table::Table;
 use crate::table::move_under;
-use crate::table::nodes::{Kind, Node, signature_of};
+use crate::table::nodes::{Kind, Node, signature, signature_of};
 use crate::table::view::View;
 use crate::text::Span;
 
@@ -62,22 +62,49 @@ const LISTS: [List; 4] = [
     },
 ];
 
+/// The signatures of each list, and of a name in it.
+const SIGNATURES: [[u16; 2]; 14] = {
+    let (mut signatures, mut count, mut at) = ([[0; 2]; _], 0, 0);
+    while at < LISTS.len() {
+        let (List { paths, name_keys, .. }, mut pair) = (&LISTS[at], 0);
+        while pair < paths.len() * name_keys.len() {
+            let (path, key) = (paths[pair / name_keys.len()], name_keys[pair % name_keys.len()]);
+            signatures[count] = [signature_of(path), signature(path.len() + 1 + key.len(), key[key.len() - 1])];
+            (count, pair) = (count + 1, pair + 1);
+        }
+        at += 1;
+    }
+    assert!(count == signatures.len());
+    signatures
+};
+
 /// `columns` if the record stands under a header.
 #[inline]
 pub(crate) fn name_values(raw: &[u8], columns: Option<&[String]>, table: &mut Table) {
+    let mut may_have_list = !table.wrappers.is_empty();
+    for [list, name] in SIGNATURES {
+        may_have_list |= table.nodes.may_have(list) && table.nodes.may_have(name);
+    }
+    if may_have_list {
+        add_lists(raw, columns, table);
+    }
+    if table.edition.has(Change::DeepKeysOfSecurityLake) && columns.is_none() {
+        super::flattened::respell_deep_keys(raw, table);
+    }
+}
+
+#[inline(never)]
+fn add_lists(raw: &[u8], columns: Option<&[String]>, table: &mut Table) {
     for list in &LISTS {
         let may_be_in_row = matches!(list.since, Change::NamedMicrosoftProperties);
         if table.edition.lacks(list.since) || columns.is_some() && !may_be_in_row {
             continue;
         }
         for path in list.paths {
-            if table.nodes.has(signature_of(path)) || !table.wrappers.is_empty() {
+            if table.nodes.may_have(signature_of(path)) || !table.wrappers.is_empty() {
                 list.add_fields(path, raw, columns.unwrap_or_default(), table);
             }
         }
-    }
-    if table.edition.has(Change::DeepKeysOfSecurityLake) && columns.is_none() {
-        super::flattened::respell_deep_keys(raw, table);
     }
 }
 

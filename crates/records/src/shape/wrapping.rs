@@ -26,7 +26,12 @@ impl Declared {
     #[inline]
     pub fn set(&mut self, setting: Option<&str>) {
         self.0.clear();
-        self.0.push_str(setting.unwrap_or_default());
+        self.0.extend(setting);
+    }
+
+    #[inline]
+    pub fn is_unset(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// No field of the source's records is a wrapper, whatever it is called.

@@ -47,9 +47,12 @@ pub(crate) const fn signature_of(path: &[u8]) -> u16 {
 /// Stands for the last character of an empty key, which follows a dot unless it is at the top.
 pub(crate) const NO_CHARACTER: u8 = b'.';
 
-#[inline]
+/// One for each length and last letter, so that few absent names share one with a present name.
+const SLOTS: usize = 64 * 32;
+
+#[inline(always)]
 fn slot(signature: u16) -> usize {
-    usize::from(signature.wrapping_mul(40_503) >> 8)
+    usize::from(signature >> 8) % 64 * 32 + usize::from(signature) % 32
 }
 
 pub(crate) const LANES: usize = 32;
@@ -64,13 +67,13 @@ pub(crate) struct Nodes {
     signatures: Vec<u16>,
     /// Answers most lookups of absent fields at once: a slot is in use if it holds `stamp`. That is quicker than
     /// clearing them for each record, and a stale one only costs a search.
-    slots: [u8; 256],
+    slots: [u8; SLOTS],
     stamp: u8,
 }
 
 impl Default for Nodes {
     fn default() -> Self {
-        Self { count: 0, nodes: Vec::new(), signatures: Vec::new(), slots: [0; 256], stamp: 0 }
+        Self { count: 0, nodes: Vec::new(), signatures: Vec::new(), slots: [0; SLOTS], stamp: 0 }
     }
 }
 
@@ -81,7 +84,8 @@ impl Nodes {
             (self.nodes, self.signatures) = Default::default();
         }
         self.count = 0;
-        self.stamp = self.stamp.wrapping_add(1);
+        // Zero is in every slot that was never used.
+        self.stamp = self.stamp.wrapping_add(1).max(1);
     }
 
     #[inline]
@@ -143,15 +147,9 @@ impl Nodes {
         Room { nodes: &mut self.nodes, signatures, slots: &mut self.slots, stamp: self.stamp }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn may_have(&self, signature: u16) -> bool {
         self.slots[slot(signature)] == self.stamp
-    }
-
-    #[inline]
-    pub fn has(&self, signature: u16) -> bool {
-        self.may_have(signature)
-            && (0..self.count).step_by(LANES).any(|first| self.with_signature(signature, first) != 0)
     }
 
     /// A bit for each of the `LANES` nodes from `first` on that has this signature.
@@ -169,7 +167,7 @@ impl Nodes {
 pub(crate) struct Room<'a> {
     pub nodes: &'a mut [Node],
     signatures: &'a mut [u16],
-    slots: &'a mut [u8; 256],
+    slots: &'a mut [u8; SLOTS],
     stamp: u8,
 }
 
