@@ -336,6 +336,7 @@ impl<'a> Record<'a> {
         *self.parser.schema.get_or_init(|| self.find_schema())
     }
 
+    #[inline(never)]
     fn find_schema(&self) -> Option<SchemaId> {
         let mut schemas = self.parser.schemas.borrow_mut();
         if let Some(header) = self.context.layout.header() {
@@ -388,22 +389,26 @@ impl<'a> Record<'a> {
     }
 
     /// One string that holds every piece, scalar and reading, each adjoined by no letter or digit.
-    #[inline]
+    #[inline(always)]
     pub fn text(&self) -> &'a [u8] {
-        if self.parser.parsed.get().is_none()
-            && self.envelope.is_none()
+        if self.parser.parsed.get().is_none() && self.is_all_in_raw() {
+            return self.raw;
+        }
+        let view = self.view();
+        if self.is_as_written && let Some(first) = view.table.readings.first() {
+            return &view.text[..first.text.start as usize - 1];
+        }
+        view.text
+    }
+
+    /// Whether its text is sure to be its raw bytes, without a parse.
+    #[inline(never)]
+    fn is_all_in_raw(&self) -> bool {
+        self.envelope.is_none()
             && self.context.shape.wrapper.is_none()
             && !formats::may_decode(self.context, self.raw)
             && !formats::may_spell_twice(self.context, self.raw)
             && !encodings::has_signs(self.raw, self.context.edition)
-        {
-            return self.raw;
-        }
-        let view = self.view();
-        match view.table.readings.first() {
-            Some(first) if self.is_as_written => &view.text[..first.text.start as usize - 1],
-            _ => view.text,
-        }
     }
 
     /// The line without its colour codes.
@@ -420,6 +425,7 @@ impl<'a> Record<'a> {
             .view(self.raw, self.context.layout.header().map_or(&[], |header| &header.columns))
     }
 
+    #[inline(never)]
     fn parse(&self) -> Box<Table> {
         let mut table = self.parser.spare.take().unwrap_or_default();
         table.clear();
