@@ -1,13 +1,16 @@
 //! Backslash escapes, told from the backslashes of a Windows path or account by the text around them.
 
+use std::ops::Range;
+use std::sync::LazyLock;
+
 use fearless_simd::prelude::*;
 use fearless_simd::u8x32;
-use memchr::{memchr, memchr_iter};
+use foldhash::HashSet;
 
 use super::COLOUR_ESCAPE;
 use crate::edition::{Change, Edition};
 use crate::text::escapes::{decode_escape, hex};
-use crate::text::split::find_near;
+use crate::text::split::{find_near, split_once};
 use crate::text::vector::baseline;
 
 /// Every escape has one of these for its second byte.
@@ -17,7 +20,7 @@ pub(super) const AFTER_BACKSLASH: &[u8] = b"\\\"'/=|nrtbfuUxe0123";
 pub(super) struct Run {
     start: usize,
     pub end: usize,
-    edition: Edition,
+    is_path: bool,
 }
 
 enum Meaning {
@@ -96,15 +99,23 @@ fn may_be_break(text: &[u8], at: usize) -> bool {
 }
 
 /// With every `\n`, `\r` and `\t` decoded, since `C:\a\tevil.com` may as well be two cells.
-pub(super) fn with_every_break(text: &[u8]) -> Vec<u8> {
-    let (mut reading, mut done) = (Vec::with_capacity(text.len()), 0);
-    for at in memchr_iter(b'\\', text).filter(|&at| may_be_break(text, at)) {
+pub(super) fn with_every_break(text: &[u8], reading: &mut Vec<u8>) {
+    let mut done = 0;
+    reading.clear();
+    for at in backslashes(text, 0..text.len()).filter(|&at| may_be_break(text, at)) {
         reading.extend_from_slice(&text[done..at]);
         reading.extend(decode_escape(&text[at..]).map(|(c, _)| c as u8));
         done = at + 2;
     }
     reading.extend_from_slice(&text[done..]);
-    reading
+}
+
+#[inline(always)]
+fn backslashes(text: &[u8], Range { mut start, end }: Range<usize>) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        start += find_near(b'\\', &text[start..end])? + 1;
+        Some(start - 1)
+    })
 }
 
 /// Some writers escape line ends and tabs but not backslashes: `C:\a.exe\r\nUser:`. Names in paths seldom look so, and
@@ -134,17 +145,18 @@ pub(super) fn may_be_escape(text: &[u8], at: usize) -> bool {
 
 /// `CORP\nadmin`. Capitals before an escape are otherwise a level, a method or an outcome.
 fn is_account(word: &[u8]) -> bool {
-    const WORDS: &str = "OK GET POST PUT HEAD DELETE FAIL FAILED FAILURE SUCCESS DONE ALLOW DENY ACCEPT DROP REJECT TRUE \
-        FALSE NULL NONE UTC GMT AM PM TCP UDP SELECT FROM WHERE AND OR EOF END";
-    let Some((domain, name)) = memchr(b'\\', word).map(|at| (&word[..at], &word[at + 1..])) else {
-        return false;
-    };
+    static WORDS: LazyLock<HashSet<&[u8]>> = LazyLock::new(|| {
+        let words = "OK GET POST PUT HEAD DELETE FAIL FAILED FAILURE SUCCESS DONE ALLOW DENY ACCEPT DROP REJECT TRUE \
+            FALSE NULL NONE UTC GMT AM PM TCP UDP SELECT FROM WHERE AND OR EOF END";
+        words.split(' ').map(str::as_bytes).collect()
+    });
+    let Some((domain, name)) = split_once(word, b'\\') else { return false };
     matches!(domain, [b'A'..=b'Z', _, ..])
         && domain.iter().all(|byte| matches!(byte, b'A'..=b'Z' | b'0'..=b'9' | b'-' | b'_' | b'.'))
         && matches!(name, [b'n' | b'r' | b't' | b'b' | b'f', b'a'..=b'z' | b'.' | b'_', ..])
         && !name.iter().any(|byte| b"\\/:".contains(byte))
         && !crate::time::is_level(domain)
-        && !WORDS.split(' ').any(|it| it.as_bytes() == domain)
+        && !WORDS.contains(domain)
 }
 
 /// `\\nas\tools`. Had it been escaped, the second separator would be doubled too.
@@ -165,7 +177,8 @@ impl Run {
     pub fn around(text: &[u8], at: usize, edition: Edition) -> Self {
         let start = text[..at].iter().rposition(|&byte| parts_runs(byte)).map_or(0, |before| before + 1);
         let length = text[at..].iter().position(|&byte| parts_runs(byte));
-        Self { start, end: length.map_or(text.len(), |length| at + length), edition }
+        let run = Self { start, end: length.map_or(text.len(), |length| at + length), is_path: false };
+        Self { is_path: run.looks_like_path(text, edition), ..run }
     }
 
     #[inline]
@@ -174,14 +187,14 @@ impl Run {
     }
 
     /// It has a drive's letter, or a backslash that is no escape.
-    fn is_path(&self, text: &[u8]) -> bool {
+    fn looks_like_path(&self, text: &[u8], edition: Edition) -> bool {
         let run = &text[self.start..self.end];
         // `CORP\tom` has the form of `NOERROR\tevil.com`, so it is read both ways.
         let has_break = || {
-            self.edition.has(Change::BreaksInAccounts)
+            edition.has(Change::BreaksInAccounts)
                 && run.array_windows().any(|it| matches!(it, [b'\\', b'n' | b'r' | b't']))
         };
-        if self.edition.has(Change::PathsKeepBackslashes)
+        if edition.has(Change::PathsKeepBackslashes)
             && (is_account(run) && !has_break() || is_share(run))
         {
             return true;
@@ -196,7 +209,7 @@ impl Run {
             match meaning_of(&text[at..]) {
                 Some((_, length)) if !follows_drive || text[at + 1] == b'\\' => from = at + length,
                 Some((Meaning::Byte(b'\\') | Meaning::Char('\\'), length))
-                    if self.edition.has(Change::PathsKeepBackslashes) =>
+                    if edition.has(Change::PathsKeepBackslashes) =>
                 {
                     from = at + length
                 }
@@ -207,7 +220,7 @@ impl Run {
     }
 
     fn escapes(&self, text: &[u8]) -> impl Iterator<Item = (usize, Meaning, usize)> {
-        let (is_path, mut from) = (self.is_path(text), self.start);
+        let (is_path, mut from) = (self.is_path, self.start);
         std::iter::from_fn(move || {
             loop {
                 let at = self.backslash_from(text, from)?;
@@ -223,10 +236,8 @@ impl Run {
 
     /// A break that [`decode`] leaves, as part of a path.
     pub fn first_doubtful_break(&self, text: &[u8]) -> Option<usize> {
-        let mut backslashes = memchr_iter(b'\\', &text[self.start..self.end]).map(|at| self.start + at);
-        backslashes
-            .find(|&at| may_be_break(text, at) && !is_break_in_path(text, at))
-            .filter(|_| self.is_path(text))
+        self.is_path.then_some(())?;
+        backslashes(text, self.start..self.end).find(|&at| may_be_break(text, at) && !is_break_in_path(text, at))
     }
 
     pub fn first_escape(&self, text: &[u8]) -> Option<usize> {

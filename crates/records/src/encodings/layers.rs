@@ -122,11 +122,14 @@ impl Layers {
             }
         }
         if self.met & BreakInPath.bit() != 0 {
-            let last = self.found.last().map(|&it| backslash::with_every_break(self.reading(it)));
-            last.into_iter()
-                .chain([backslash::with_every_break(text)])
-                .filter(|it| it != text)
-                .for_each(|it| self.keep(&it));
+            let mut reading = mem::take(&mut self.next);
+            for last in self.found.last().copied().map(Some).into_iter().chain([None]) {
+                backslash::with_every_break(last.map_or(text, |it| self.reading(it)), &mut reading);
+                if reading != text {
+                    self.keep(&reading);
+                }
+            }
+            self.next = reading;
         }
         if self.met & (Guest.bit() | NamedPort.bit()) != 0 {
             self.add_inner_names(text);
