@@ -87,6 +87,8 @@ const TRIPLES: [[Halves; 3]; 2] = {
     tables
 };
 const WINDOW: usize = CHUNK + 2;
+/// In windows.
+const STRETCH: usize = 32;
 /// In the second bank.
 const PLUS_BIT: u8 = 1;
 const BACKSLASH_BIT: u8 = 1 << 7;
@@ -169,23 +171,25 @@ impl Patterns {
         let mut is_ascii = true;
         while position < last + CHUNK {
             // A stretch is sifted with no guess and no call between its windows. See journal/line-cost.md.
-            let (stretch, mut suspects) = (position, 0);
-            for bit in 0..(last + CHUNK - stretch).div_ceil(CHUNK).min(u64::BITS as usize) {
+            let (stretch, mut suspects, mut places) = (position, 0, [0; STRETCH]);
+            let mut high_bits = u8x64::splat(simd, 0);
+            for (bit, place) in places.iter_mut().enumerate().take((last + CHUNK - stretch).div_ceil(CHUNK)) {
                 let bytes = window_at(simd, whole, position.min(last));
-                let is_beyond_ascii = is_beyond_ascii(bytes);
-                let likely = match is_one_register(simd) {
+                let ends = bytes[0] | bytes[2];
+                high_bits |= ends;
+                let likely = match is_one_register(simd) && !is_beyond_ascii(ends) {
                     true => self.starts_in_ascii(simd, bytes, second_bank),
                     false => self.starts(simd, bytes, second_bank),
                 };
-                suspects |= u64::from(likely.any_true() | is_beyond_ascii) << bit;
+                *place = likely.to_bitmask();
+                suspects |= u64::from(*place != 0) << bit;
                 position += CHUNK;
             }
-            for position in ones(suspects).map(|bit| stretch + bit * CHUNK) {
+            is_ascii &= !is_beyond_ascii(high_bits);
+            for bit in ones(suspects) {
+                let position = stretch + bit * CHUNK;
                 let start = position.min(last);
-                let bytes = window_at(simd, whole, start);
-                is_ascii &= !is_beyond_ascii(bytes);
-                let likely = self.starts(simd, bytes, second_bank);
-                ones(likely.to_bitmask() & !below(position - start)).for_each(|lane| visit(start + lane));
+                ones(places[bit % STRETCH] & !below(position - start)).for_each(|lane| visit(start + lane));
             }
         }
         // No window starts at the last two bytes.
@@ -207,8 +211,8 @@ fn window_at<S: Simd>(simd: S, text: &[u8], start: usize) -> [u8x64<S>; 3] {
 }
 
 #[inline(always)]
-fn is_beyond_ascii<S: Simd>([first, _, third]: [u8x64<S>; 3]) -> bool {
-    (first | third).cast_signed().simd_lt(0).any_true()
+fn is_beyond_ascii<S: Simd>(bytes: u8x64<S>) -> bool {
+    bytes.cast_signed().simd_lt(0).any_true()
 }
 
 #[inline(always)]
