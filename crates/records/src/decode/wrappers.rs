@@ -36,14 +36,21 @@ pub(super) fn add_own_lines(
         return Own(None);
     }
     let may_have = |name: &str| table.nodes.may_have(signature_of(name.as_bytes()));
-    if table.declared.is_unset() && table.line_key.is_none() && !FieldPath::WRAPPERS.into_iter().any(may_have) {
+    if table.declared.is_unset() && table.line_key.is_none() && !FieldPath::WRAPPERS.into_iter().any(may_have)
+    {
         return Own(None);
     }
     add_lines(raw, columns, is_json, table, copy)
 }
 
 #[inline(never)]
-fn add_lines(raw: &[u8], columns: Option<&[String]>, is_json: bool, table: &mut Table, copy: &mut Vec<u8>) -> Own {
+fn add_lines(
+    raw: &[u8],
+    columns: Option<&[String]>,
+    is_json: bool,
+    table: &mut Table,
+    copy: &mut Vec<u8>,
+) -> Own {
     let view = table.view(raw, columns.unwrap_or_default());
     let declared = table.declared.paths().find_map(|path| text_at(view, path));
     if let Some(node) = declared {

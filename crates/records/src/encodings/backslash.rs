@@ -194,9 +194,7 @@ impl Run {
             edition.has(Change::BreaksInAccounts)
                 && run.array_windows().any(|it| matches!(it, [b'\\', b'n' | b'r' | b't']))
         };
-        if edition.has(Change::PathsKeepBackslashes)
-            && (is_account(run) && !has_break() || is_share(run))
-        {
+        if edition.has(Change::PathsKeepBackslashes) && (is_account(run) && !has_break() || is_share(run)) {
             return true;
         }
         let mut from = self.start;
@@ -237,7 +235,8 @@ impl Run {
     /// A break that [`decode`] leaves, as part of a path.
     pub fn first_doubtful_break(&self, text: &[u8]) -> Option<usize> {
         self.is_path.then_some(())?;
-        backslashes(text, self.start..self.end).find(|&at| may_be_break(text, at) && !is_break_in_path(text, at))
+        backslashes(text, self.start..self.end)
+            .find(|&at| may_be_break(text, at) && !is_break_in_path(text, at))
     }
 
     pub fn first_escape(&self, text: &[u8]) -> Option<usize> {

@@ -1,5 +1,6 @@
 //! What a file was seen to hold that no term shows. The ledger keeps it, so that a later change of reading has a trace to go by.
 
+use fearless_simd::{Level, dispatch};
 use serde::{Deserialize, Serialize};
 
 use crate::formats::{Layout, starts_json};
@@ -74,10 +75,15 @@ impl Forms {
 
 impl FormsSeen {
     pub fn new(block: &Block<'_>) -> Self {
-        let has = |byte| memchr::memchr(byte, block.bytes()).is_some();
+        // The least of the bytes, each changed so that the one that is sought is zero.
+        let step = |[backslash, carriage, all]: [u8; 3], &byte: &u8| {
+            [backslash.min(byte ^ b'\\'), carriage.min(byte ^ b'\r'), all | byte]
+        };
+        let [backslash, carriage, all] =
+            dispatch!(Level::new(), _ => block.bytes().iter().fold([1, 1, 0], step));
         let layout = &block.context.layout;
         let has_envelope = layout.is_cloudwatch() || matches!(layout, Layout::Batch(_));
-        let marks = bits([has(b'\\'), has(b'\r'), !block.bytes().is_ascii(), has_envelope]);
+        let marks = bits([backslash == 0, carriage == 0, !all.is_ascii(), has_envelope]);
         Self { forms: Forms(marks << FIRST_MARK), last_format: "" }
     }
 

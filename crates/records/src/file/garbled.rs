@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::io::Read;
 
 use brotli_decompressor::Decompressor;
+use encoding_rs::UTF_8;
 use fearless_simd::{Level, dispatch};
 use flate2::{Decompress, FlushDecompress};
 use memchr::{memchr_iter, memmem};
@@ -116,7 +117,8 @@ fn is_garbled(bytes: &[u8], origin: Origin) -> bool {
     if dispatch!(Level::new(), _ => bytes.iter().fold(1, |least, &byte| least.min(byte as i8))) > 0 {
         return false;
     }
-    let Ok(text) = str::from_utf8(bytes) else { return true };
+    let Some(text) = UTF_8.decode_without_bom_handling_and_without_replacement(bytes) else { return true };
+    let text = &text[..];
     match origin {
         Origin::Bytes => has_utf16(bytes),
         Origin::Chosen => has_utf16(bytes) || text.contains(char::REPLACEMENT_CHARACTER),

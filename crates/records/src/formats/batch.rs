@@ -32,8 +32,9 @@ const SHARED_BYTES_MAX: usize = 16 << 10;
 /// Protobuf's JSON may have either `logRecords` or `log_records`. `name` is the latter.
 #[inline]
 pub(crate) fn is_key(key: &[u8], name: &str) -> bool {
-    key.eq_ignore_ascii_case(name.as_bytes())
-        || key.iter().map(u8::to_ascii_lowercase).eq(name.bytes().filter(|&byte| byte != b'_'))
+    key.first().map(u8::to_ascii_lowercase) == name.bytes().next()
+        && (key.eq_ignore_ascii_case(name.as_bytes())
+            || key.iter().map(u8::to_ascii_lowercase).eq(name.bytes().filter(|&byte| byte != b'_')))
 }
 
 /// Puts a member of the batch in place of the last of its name. False unless its records then have all that it says.

@@ -21,8 +21,7 @@ pub(super) fn respell_deep_keys(raw: &[u8], table: &mut Table) {
 #[inline(never)]
 fn respell(raw: &[u8], table: &mut Table) {
     let top = table.view(raw, &[]);
-    let Some(map) = std::iter::once(top).chain(top.unwrapped()).find_map(|it| it.find(MAP).next())
-    else {
+    let Some(map) = std::iter::once(top).chain(top.unwrapped()).find_map(|it| it.find(MAP).next()) else {
         return;
     };
     let members =

@@ -69,7 +69,8 @@ const SIGNATURES: [[u16; 2]; 14] = {
         let (List { paths, name_keys, .. }, mut pair) = (&LISTS[at], 0);
         while pair < paths.len() * name_keys.len() {
             let (path, key) = (paths[pair / name_keys.len()], name_keys[pair % name_keys.len()]);
-            signatures[count] = [signature_of(path), signature(path.len() + 1 + key.len(), key[key.len() - 1])];
+            signatures[count] =
+                [signature_of(path), signature(path.len() + 1 + key.len(), key[key.len() - 1])];
             (count, pair) = (count + 1, pair + 1);
         }
         at += 1;

@@ -13,6 +13,7 @@ use spoor_model::Timestamp;
 use super::json_tokens::string_end;
 use super::{NeedMore, Window};
 use crate::limits;
+use crate::text::split::find_near;
 
 /// Docker cuts a line after exactly so many bytes.
 const DOCKER_PIECE_BYTES: usize = 16 << 10;
@@ -169,7 +170,7 @@ pub(super) fn run_at(window: Window<'_>, start: usize) -> Result<Option<Run>, Ne
 
 #[inline]
 fn starts_with_cri_piece(head: &[u8]) -> bool {
-    let mark = || memchr(b' ', head).and_then(|space| head.get(space + 7..space + 9));
+    let mark = || find_near(b' ', head).and_then(|space| head.get(space + 7..space + 9));
     head.get(10) == Some(&b'T') && mark() == Some(b" P")
 }
 

@@ -336,7 +336,6 @@ impl<'a> Record<'a> {
         *self.parser.schema.get_or_init(|| self.find_schema())
     }
 
-    #[inline(never)]
     fn find_schema(&self) -> Option<SchemaId> {
         let mut schemas = self.parser.schemas.borrow_mut();
         if let Some(header) = self.context.layout.header() {
@@ -395,7 +394,9 @@ impl<'a> Record<'a> {
             return self.raw;
         }
         let view = self.view();
-        if self.is_as_written && let Some(first) = view.table.readings.first() {
+        if self.is_as_written
+            && let Some(first) = view.table.readings.first()
+        {
             return &view.text[..first.text.start as usize - 1];
         }
         view.text
@@ -425,7 +426,6 @@ impl<'a> Record<'a> {
             .view(self.raw, self.context.layout.header().map_or(&[], |header| &header.columns))
     }
 
-    #[inline(never)]
     fn parse(&self) -> Box<Table> {
         let mut table = self.parser.spare.take().unwrap_or_default();
         table.clear();

@@ -50,7 +50,12 @@ fn extent_with<S: Simd>(
         let [quotes, backslashes, brackets, line_ends] =
             [chunk.equal(b'"'), chunk.equal(b'\\'), brackets, chunk.equal(b'\n')]
                 .map(|bits| bits >> (start - chunk.start));
-        let strings = prefix_xor(quotes & !escaped(backslashes, &mut first_is_escaped)) ^ in_string;
+        let quotes = quotes & !escaped(backslashes, &mut first_is_escaped);
+        if brackets | line_ends == 0 {
+            in_string ^= u64::from(quotes.count_ones() % 2).wrapping_neg();
+            continue;
+        }
+        let strings = prefix_xor(quotes) ^ in_string;
         in_string = ((strings as i64) >> 63) as u64;
 
         for bit in ones(brackets & !strings | line_ends) {
