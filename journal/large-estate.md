@@ -104,3 +104,8 @@ S3 would serve one object far faster than one tunnel does, so the stall may neve
 - **Large hunts wait for slots in a burst,** 38% of their time. A burst of 500 holds about five of them and twenty of 1,000 lines, which is 35 CPU-seconds on cores that have none to spare. Outside bursts the p99 of smaller hunts was 0.7 to 0.8 s.
 - **A lost zone costs small hunts up to 3 s.** That is the limit on waiting for a keeper. By the times at which those hunts ended, a few filters hung on their stand-ins. We first took it for full links again. It is not mended.
 - **Sweeps starve,** at 87 s against 16 with no files landing.
+
+## The question for the next release
+
+Indexing costs less than in 0.5.0, the catalog's head is bounded, and hunts no longer wait for a lost keeper. Each was measured by itself on one machine. Whether the whole peak now fits in 144 cores, with a zone or without,
+cannot show there, since indexing 3.5 GB a second takes twice that machine. So the 36 run again, with the old and the new build in turn.

@@ -36,9 +36,10 @@ certify() {
     openssl req -x509 -nodes -days 7 -subj "/CN=spoor-lab $1" -keyout "$1.key" -out "$1.pem" "${@:2}" 2>/dev/null
 }
 
-# LOGS. Every store has all the logs, so that their bytes cross the network once. The copies' times must agree.
+# LOGS [OPTION...]. Every store has all the logs, so that their bytes cross the network once. The copies' times must agree.
+# A machine with only a shard needs only its own, which `--share I/SHARDS` writes.
 step_generate() {
-    "$kit/spoor-lab" generate "$1" "${corpus[@]}"
+    "$kit/spoor-lab" generate "$1" "${corpus[@]}" "${@:2}"
     find "$1" -type f -exec touch --date="@$made_at" {} +
 }
 
