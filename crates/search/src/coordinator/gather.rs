@@ -97,7 +97,7 @@ impl Gather {
         }
         let follow_filters = async {
             while let Some(early) = &mut early
-                && let Some(verdicts) = early.filtering.next().await
+                && let Some(verdicts) = early.filtering.next(true).await
             {
                 early.follow_filters(verdicts);
                 _ = early.dispatch(question.first_demand(), false, memory);
@@ -504,9 +504,10 @@ impl Gather {
 
     async fn next_from_workers(&mut self) -> Option<Outcome> {
         if self.settled.is_none() {
+            let Load { routers, probes, .. } = self.flights.occupancy().load;
             self.settled = tokio::select! {
                 biased;
-                Some(verdicts) = self.filtering.next() => {
+                Some(verdicts) = self.filtering.next(routers + probes > 0) => {
                     self.follow_filters(verdicts);
                     return Some(Outcome::default());
                 }

@@ -1,8 +1,8 @@
 //! One query's questions to the keepers.
 //!
 //! A keeper is late when the cluster is busy, and probing in its place would make the cluster busier. So a late keeper is
-//! waited for, as is one whose reads are late, while the next in rank is asked to stand in: the filters that it builds serve every hunt. A segment is
-//! probed only when no living keeper may yet rule it out.
+//! waited for, as is one whose reads are late, while the next in rank is asked to stand in: the filters that it builds serve every hunt. It gives
+//! a segment up only when no living keeper may yet rule it out. How long the query waits for that is the coordinator's affair.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,8 +22,6 @@ use crate::peers::Peers;
 use crate::schedule::health::Standing;
 
 const TICK: Duration = Duration::from_millis(10);
-/// For a keeper that answers its pings and nothing else. Ticks do not pass while the query is held up itself.
-const TICKS_MAX: u32 = 300;
 /// A keeper may not have heard of the last few commits.
 const YOUNG_COMMITS: Seq = 4;
 
@@ -39,7 +37,6 @@ pub struct Inquiry {
     /// Each with its keeper's place.
     replies: SelectAll<BoxStream<'static, (usize, Result<Verdicts, NetError>)>>,
     ticks: Interval,
-    ticks_left: u32,
 }
 
 /// A segment that has no verdict yet.
@@ -88,7 +85,6 @@ impl Inquiry {
             open: segments.iter().copied().map(open).collect(),
             replies: SelectAll::new(),
             ticks,
-            ticks_left: TICKS_MAX,
         }
     }
 
@@ -109,7 +105,6 @@ impl Inquiry {
                     Err(_) => self.has_failed[keeper] = true,
                 },
                 _ = self.ticks.tick() => {
-                    self.ticks_left = self.ticks_left.saturating_sub(1);
                     let awaited = self.open.values().flat_map(|open| open.awaited.iter().copied());
                     let watched = BTreeSet::from_iter(awaited.chain(0..self.keepers.len().min(KEEPERS)));
                     watched.into_iter().for_each(|at| self.peers.ping(&self.keepers[at]));
@@ -121,7 +116,7 @@ impl Inquiry {
 
     /// Asks about each segment for which no fit keeper is awaited. Gives those for which none is left to ask or to wait for.
     fn ask(&mut self) -> Vec<SegmentId> {
-        let standing = |(node, &has_failed)| match has_failed || self.ticks_left == 0 {
+        let standing = |(node, &has_failed)| match has_failed {
             true => Standing::Dead,
             false => self.peers.standing(node),
         };

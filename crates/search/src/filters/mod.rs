@@ -11,6 +11,7 @@ mod placement;
 mod stock;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -24,6 +25,7 @@ use self::inquiry::Inquiry;
 pub use self::keeper::Verdicts;
 use self::keeper::{FilterRequest, Keeper};
 use self::placement::{Keepers, gets_filter};
+use self::stock::SLOWEST_BUILD;
 use crate::metrics::FilterTotals;
 use crate::peers::Peers;
 use crate::protocol::Lane;
@@ -78,6 +80,11 @@ impl Filters {
         };
         let keepers = Keepers::of(segments.iter().map(|it| it.meta.id), &self.catalog.members());
         Inquiry::new(keepers, self.peers.clone(), Box::new(call), sought, segments, seq).verdicts()
+    }
+
+    /// By then keepers call any build overdue, and a stand-in for one that is out has had time for its own.
+    pub fn patience(&self) -> Duration {
+        SLOWEST_BUILD + 2 * self.peers.usual_round_trip()
     }
 
     /// Its filter is then ready by the time that it is committed.

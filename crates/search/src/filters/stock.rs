@@ -27,7 +27,7 @@ const QUICK_READ_BYTES: u64 = 2 << 20;
 /// For each such share of a build. One that takes this much longer than the builds before it may hang.
 pub const QUICK_BUILD: Duration = Duration::from_millis(250);
 /// Behind a narrow link builds keep ending too, and only asking another keeper tells that from a slow store.
-const SLOWEST_BUILD: Duration = Duration::from_millis(600);
+pub const SLOWEST_BUILD: Duration = Duration::from_millis(600);
 /// Hunts that began just before a merge still ask about its inputs.
 const LINGER: Duration = Duration::from_secs(1);
 /// A segment may never be committed. The filter of one that takes longer is built again.
