@@ -208,7 +208,7 @@ impl Keeper {
 
     fn follow(&self, catalog: &Catalog, groups: &KnownGroups) {
         let groups = groups.of(&catalog.latest());
-        let keepers = Keepers::of(groups.loose().map(|it| it.meta.id), &catalog.members());
+        let keepers = Keepers::of(groups.loose().map(|it| it.meta.id), catalog);
         let is_mine = |segment: &&Segment| {
             gets_filter(segment, self.budget) && keepers.first(segment.meta.id) == Some(&catalog.me().address)
         };

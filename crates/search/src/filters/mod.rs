@@ -2,7 +2,7 @@
 //!
 //! At a peak such segments are three in four of a hunt's lookups, and each lives for seconds. A node coordinates too few
 //! hunts in that time to repay a filter of its own, so each filter has one *keeper*, which every coordinator asks while
-//! it reads the routers. That is the node that wrote the segment, which need not read it back, or else one of four.
+//! it reads the routers. That is the node that wrote the segment, which need not read it back, or else one of a few.
 //! A segment is skipped only if a keeper says that it cannot match. See `journal/fresh-segments.md`.
 
 mod inquiry;
@@ -78,7 +78,7 @@ impl Filters {
             true => keeper.clone().answer(request).map(Ok::<_, NetError>).boxed(),
             false => call_stream(&*transport, node, SERVICE, &request),
         };
-        let keepers = Keepers::of(segments.iter().map(|it| it.meta.id), &self.catalog.members());
+        let keepers = Keepers::of(segments.iter().map(|it| it.meta.id), &self.catalog);
         Inquiry::new(keepers, self.peers.clone(), Box::new(call), sought, segments, seq).verdicts()
     }
 
@@ -90,7 +90,7 @@ impl Filters {
     /// Its filter is then ready by the time that it is committed.
     pub fn keep(&self, written: &BuiltSegment) {
         let id = written.meta.id;
-        if Keepers::of([id], &self.catalog.members()).first(id) == Some(&self.catalog.me().address) {
+        if Keepers::of([id], &self.catalog).first(id) == Some(&self.catalog.me().address) {
             self.keeper.keep(written);
         }
     }

@@ -115,6 +115,27 @@ async fn writers_keep_the_filters_of_their_segments_and_read_none_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn in_a_large_cluster_no_keeper_reads_much_of_what_the_other_writers_leave() {
+    let mut rig = Rig::with_own_reads(128).await;
+    rig.writers = Vec::from_iter(1..128);
+    publish(&mut rig, 0..254).await;
+    hunt_for_a_while(&rig).await;
+    let read =
+        |rig: &Rig| Vec::from_iter(rig.nodes.iter().map(|it| it.searcher.metrics().filters.store_requests));
+    let before = read(&rig);
+    for first in (254..508).step_by(32) {
+        publish(&mut rig, first..first + 32).await;
+        assert!(absent_hunt(&rig).await <= 8);
+    }
+    let most = read(&rig).iter().zip(before).map(|(after, before)| after - before).max().unwrap();
+    println!("{most} reads on the busiest");
+    assert!(most <= 10);
+    for address in rig.entries.iter().step_by(601).map(|it| &it.address) {
+        rig.search(request(address)).await.assert_exact(&scan(&rig.entries, |it| it.address == *address));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn keepers_stand_in_for_writers_that_are_late_paused_or_dead() {
     let faults: [fn(&Rig, &str); 3] = [
         |rig, node| rig.network.set_lag(node, Duration::from_millis(300)),
