@@ -34,9 +34,12 @@ pub struct Ticket {
 
 impl Admission {
     pub fn new(config: &Config, cores: usize) -> Self {
-        let turns =
-            [config.hunts_per_core * cores, config.large_hunts_per_core * cores, config.scans_at_once];
-        let lanes = turns.map(|turns| Turns::new(turns, config.waiting_per_principal));
+        let turns = |lane| match lane {
+            Lane::Quick => config.hunts_per_core * cores,
+            Lane::Large => config.large_hunts_per_core * cores,
+            Lane::Background | Lane::Sweep => config.scans_at_once,
+        };
+        let lanes = Lane::ALL.map(|lane| Turns::new(turns(lane), config.waiting_per_principal));
         Self { lanes, memory: Memory::new(config.memory_bytes) }
     }
 

@@ -22,21 +22,29 @@ pub enum Lane {
     /// Hunts of a few hundred lookups or lines. They stay on their own node while it has room.
     Quick,
     Large,
-    /// Scans and long sweeps, which run in worker processes.
+    /// Scans, which run in worker processes on what the cores have left.
     Background,
+    /// Long sweeps that the index narrows, from format 7 on. They run in worker processes too, but have a share of a
+    /// full core, and never wait behind a scan that has none. They stay here however much they find.
+    Sweep,
 }
 
 impl Lane {
-    pub const ALL: [Self; 3] = [Self::Quick, Self::Large, Self::Background];
+    pub const ALL: [Self; 4] = [Self::Quick, Self::Large, Self::Background, Self::Sweep];
+
+    /// Its slices run in processes, and give way to hunts.
+    pub fn is_bulk(self) -> bool {
+        self >= Self::Background
+    }
 
     /// For a query whose pieces have weighed so much in all.
     pub fn for_weight(weight: u64) -> Self {
         Self::ALL[usize::from(weight > MOST_QUICK_WEIGHT) + usize::from(weight > MOST_LARGE_WEIGHT)]
     }
 
-    /// Fresh files are indexed at 5. A core runs four background workers, which together must weigh less than that.
+    /// Fresh files are indexed at 5. A core runs four workers of a bulk lane, which together must weigh less than that.
     pub fn niceness(self) -> i32 {
-        [0, 2, 15][self as usize]
+        [0, 2, 15, 12][self as usize]
     }
 }
 

@@ -120,7 +120,7 @@ impl Scatter {
         let id = self.fresh_id();
         let kind =
             Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
-        self.watch.is_hunt = task.terms.lane != Lane::Background;
+        self.watch.is_hunt = !task.terms.lane.is_bulk();
         self.watch.add(id, kind, task.weight() / task.workers as u64);
         self.spent.slices += u64::from(task.workers == 1);
         let slice = Slice {
@@ -227,7 +227,7 @@ impl Scatter {
     fn is_stranded(&self, slice: &Slice) -> bool {
         let is_out = |it: &Assignment| self.local.peers.is_out(&it.node) || self.overtaken.contains(&it.node);
         slice.task.terms.hedging
-            && slice.task.terms.lane != Lane::Background
+            && !slice.task.terms.lane.is_bulk()
             && slice.attempts.iter().all(|attempt| is_out(&attempt.assignment))
             && !is_out(&assign(&self.local, slice, (&self.second_opinions, &self.overtaken), &mut None))
     }

@@ -7,7 +7,7 @@ use tracing::{Level, enabled, trace};
 
 use crate::Stats;
 use crate::piece::{Load, Piece};
-use crate::protocol::{Lane, Task, Terms};
+use crate::protocol::{Task, Terms};
 
 /// One attempt at a slice, on the thread that does it. It is logged when dropped, so also if it loses to a hedge.
 pub struct SliceTimes<'a> {
@@ -85,7 +85,7 @@ pub fn released(stats: Stats) {
 }
 
 fn is_traced(task: &Task) -> bool {
-    task.terms.lane != Lane::Background && enabled!(Level::TRACE)
+    !task.terms.lane.is_bulk() && enabled!(Level::TRACE)
 }
 
 fn name(task: &Task) -> String {

@@ -164,7 +164,7 @@ impl Gather {
         let cores = scatter.neighbours().cores;
         let workers = question.tuning.workers.unwrap_or(match question.lane {
             Lane::Quick | Lane::Large => (cores * HUNT_WORKERS_PER_CORE).max(LEAST_HUNT_WORKERS),
-            Lane::Background => match cores * local.config.background_workers_per_core {
+            Lane::Background | Lane::Sweep => match cores * local.config.background_workers_per_core {
                 workers @ ..=FAN_OUT => workers,
                 // A relay answers when its slowest worker does, so about half of those that count as busy are done.
                 workers => 2 * workers,

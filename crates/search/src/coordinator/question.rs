@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use spoor_catalog::{Pin, SIXTH, Segment, Snapshot, SourceState};
+use spoor_catalog::{Pin, SEVENTH, SIXTH, Segment, Snapshot, SourceState};
 use spoor_model::names::rights_cover;
 use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
@@ -258,10 +258,10 @@ impl Question {
             ),
             must_scan,
             scan_limit: request.max_scan_bytes.unwrap_or(local.config.scan_limit_bytes),
-            lane: if must_scan || indicators.len() > MOST_INDICATORS_OF_A_HUNT {
-                Lane::Background
-            } else {
-                Lane::Quick
+            lane: match must_scan {
+                false if indicators.len() <= MOST_INDICATORS_OF_A_HUNT => Lane::Quick,
+                false if local.catalog.format() >= SEVENTH => Lane::Sweep,
+                _ => Lane::Background,
             },
             probe_weight: probe_weight(indicators.len()),
             tuning: request.tuning,

@@ -115,7 +115,7 @@ impl Busy {
 
     async fn resize_window(&mut self, readings: &[Reading]) -> std::io::Result<()> {
         let (Some(window), Some(worker)) = (&mut self.window, &mut self.worker) else { return Ok(()) };
-        let due = self.pool.window_after(readings);
+        let due = self.pool.window_after(self.lane, readings);
         if std::mem::replace(window, due) != due {
             worker.link.queue(&Order::Resize(due)).await?;
         }

@@ -21,7 +21,7 @@ use super::sift::{BLOCK_READER, Buffers, Sifter};
 use super::stores::Reads;
 use crate::outcome::{Cause, Outcome, USUAL_TABLE_BYTES};
 use crate::piece::{FEW_BLOCKS, MOST_FAILURES, Piece, Work};
-use crate::protocol::{Lane, Task};
+use crate::protocol::Task;
 use crate::schedule::fair::Slot;
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
 use crate::timeline::SliceTimes;
@@ -225,7 +225,7 @@ impl<'a> Execution<'a> {
     /// How many it may read of the blocks that its probes find. A query that asks for a number of workers has
     /// them spread over those, and a scan has a pace of its own.
     fn allowance(&self) -> usize {
-        if self.task.terms.wave.is_some() || self.task.terms.lane == Lane::Background {
+        if self.task.terms.wave.is_some() || self.task.terms.lane.is_bulk() {
             return 0;
         }
         let wanted =
@@ -329,7 +329,7 @@ impl<'a> Execution<'a> {
 }
 
 fn errands_at_once(task: &Task) -> usize {
-    let is_large_scan = task.terms.lane == Lane::Background
+    let is_large_scan = task.terms.lane.is_bulk()
         && task.weight() > LARGE_SLICE_WEIGHT
         && !task.pieces.iter().all(Piece::is_lookup);
     if is_large_scan { AT_ONCE_IN_A_LARGE_SCAN } else { AT_ONCE }

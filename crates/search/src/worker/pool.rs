@@ -43,7 +43,6 @@ pub struct Pool {
     most_workers: usize,
     /// Longer than any parent waits for a silent worker, unless its hedge is stuck in the queue.
     pub(super) longest_silence: Duration,
-    right_of_way: Mutex<RightOfWay>,
     pub(super) giving_way: GivingWay,
     /// Makes this node's worker IDs differ from other nodes'.
     first_id: u64,
@@ -56,6 +55,8 @@ struct Workers {
     /// Slots for silent workers. A store that stalls silences them all, so these too must be few.
     aside: Semaphore,
     idle: Idle,
+    /// Of a bulk lane. Each has its own, since a scan that waits for a core takes that for a queue at the store.
+    right_of_way: Option<Mutex<RightOfWay>>,
 }
 
 struct Line {
@@ -76,6 +77,16 @@ impl Place<'_> {
         {
             self.held = Either::Right(aside);
         }
+    }
+}
+
+impl Workers {
+    /// Gives the window of each slice.
+    fn pace(&self, tell: impl FnOnce(&mut RightOfWay)) -> u64 {
+        let mut right_of_way = self.right_of_way.as_ref().expect("the lane is a bulk one").lock();
+        tell(&mut right_of_way);
+        self.line.slots.resize(right_of_way.slices());
+        right_of_way.bytes_for_each_of(self.line.slots.holders())
     }
 }
 
@@ -116,24 +127,24 @@ impl Pool {
     ) -> Arc<Self> {
         let requests = MOST_REQUESTS.min(config.hunt_requests_per_core * cores);
         let background_workers = config.background_workers_per_core * cores;
-        let workers = |slots: usize, aside: usize| Workers {
+        let workers = |lane: Lane, slots: usize, aside: usize| Workers {
             line: Line::new(slots),
             aside: Semaphore::new(aside),
             idle: Idle::new(config.worker_idle_for),
+            right_of_way: lane.is_bulk().then(|| Mutex::new(RightOfWay::new(cores, slots))),
         };
         let pool = Arc::new(Self {
             launcher,
             resident: config.own_reads.clone().map(|reads| Resident::new(reads, config.index_cache_bytes)),
-            lanes: Lane::ALL.map(|lane| match lane {
-                Lane::Background => workers(background_workers, background_workers),
-                _ => workers(requests, requests / 4),
+            lanes: Lane::ALL.map(|lane| match lane.is_bulk() {
+                true => workers(lane, background_workers, background_workers),
+                false => workers(lane, requests, requests / 4),
             }),
             memory: Line::new((config.memory_bytes >> 20).max(1)),
             memory_bytes: config.memory_bytes,
             least_requests: config.hunt_requests_per_core.div_ceil(config.hunt_workers_per_core),
             most_workers: config.hunt_workers_per_core * cores,
             longest_silence: config.patience * 2,
-            right_of_way: Mutex::new(RightOfWay::new(cores, background_workers)),
             giving_way: GivingWay::start(),
             first_id,
             counters,
@@ -155,11 +166,11 @@ impl Pool {
                 Err(QueueFull) => return refused(),
             },
         };
-        let slots = if lane == Lane::Background {
-            self.pace_background(RightOfWay::note_slice);
+        let slots = if lane.is_bulk() {
+            self.lane(lane).pace(RightOfWay::note_slice);
             1
         } else {
-            self.right_of_way.lock().note_hunt();
+            self.lanes.iter().flat_map(|it| &it.right_of_way).for_each(|it| it.lock().note_hunt());
             requests_at_once(&task).max(if resident.is_some() { 1 } else { self.least_requests })
         };
         let asked = Instant::now();
@@ -193,7 +204,7 @@ impl Pool {
         vitals: &Vitals,
     ) -> Result<Reply, String> {
         let Terms { lane, wave, hedging, .. } = task.terms;
-        let window = (lane == Lane::Background).then(|| self.window_after(&[]));
+        let window = lane.is_bulk().then(|| self.window_after(lane, &[]));
         // A process keeps the buffers that it has grown.
         let is_reusable = task.pieces.iter().all(|piece| piece.appetite() == 0);
         let has_large_job = task.terms.compiled_bytes > 0;
@@ -247,19 +258,10 @@ impl Pool {
         self.lane(lane).line.slots.is_full()
     }
 
-    fn pace_background(&self, tell: impl FnOnce(&mut RightOfWay)) {
-        let mut right_of_way = self.right_of_way.lock();
-        tell(&mut right_of_way);
-        self.lane(Lane::Background).line.slots.resize(right_of_way.slices());
-    }
-
-    /// The bytes that one background slice may have under way.
-    pub(super) fn window_after(&self, readings: &[Reading]) -> u64 {
-        self.pace_background(|right_of_way| right_of_way.hear(readings));
-        if *self.giving_way.is_held().borrow() {
-            return 0;
-        }
-        self.right_of_way.lock().bytes_for_each_of(self.lane(Lane::Background).line.slots.holders())
+    /// The bytes that one slice of a bulk lane may have under way.
+    pub(super) fn window_after(&self, lane: Lane, readings: &[Reading]) -> u64 {
+        let bytes = self.lane(lane).pace(|right_of_way| right_of_way.hear(readings));
+        if *self.giving_way.is_held().borrow() { 0 } else { bytes }
     }
 
     fn crashed(&self) -> Reply {

@@ -28,9 +28,12 @@ mod tests {
 
     #[test]
     fn only_the_scans_of_a_node_with_the_usual_priority_are_of_the_idle_class() {
-        for (lane, node_niceness, is_idle) in
-            [(Lane::Background, 0, true), (Lane::Background, 10, false), (Lane::Large, 0, false)]
-        {
+        for (lane, node_niceness, is_idle) in [
+            (Lane::Background, 0, true),
+            (Lane::Background, 10, false),
+            (Lane::Large, 0, false),
+            (Lane::Sweep, 0, false),
+        ] {
             let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
             let pid = Pid::from_child(&child);
             lower_priority(pid, lane, node_niceness);

@@ -57,7 +57,7 @@ impl Resident {
     }
 
     pub fn takes(task: &Task) -> bool {
-        task.terms.lane != Lane::Background
+        !task.terms.lane.is_bulk()
             && task.terms.wave.is_none()
             && !task.pieces.iter().any(Piece::needs_process)
     }

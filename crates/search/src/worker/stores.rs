@@ -94,11 +94,11 @@ impl Stores {
         terms: &Terms,
         hunt: &Arc<ReadCounters>,
     ) -> Result<Reads<'_>, String> {
-        let counters = || if terms.lane == Lane::Background { Arc::default() } else { hunt.part() };
+        let counters = || if terms.lane.is_bulk() { Arc::default() } else { hunt.part() };
         let index_counters = counters();
         let of_lane = if terms.lane == Lane::Quick { &self.quick_hedger } else { &self.hedger };
         let hedger = |hedging| if hedging { of_lane.clone() } else { Arc::new(Hedger::new(false)) };
-        let priority = if terms.lane == Lane::Background { Priority::Background } else { Priority::Normal };
+        let priority = if terms.lane.is_bulk() { Priority::Background } else { Priority::Normal };
         let index = Reader::new(
             self.open(index_url.into(), &Access::default(), terms.lane)?,
             hedger(terms.hedging),
@@ -108,7 +108,7 @@ impl Stores {
         .remembering(self.index_cache.clone());
         // A scan's large reads are late because the worker is busy, and sending them again only adds to that.
         // One that really stalls gets its slice hedged.
-        let log_hedger = hedger(terms.hedging && terms.lane != Lane::Background);
+        let log_hedger = hedger(terms.hedging && !terms.lane.is_bulk());
         Ok(Reads {
             stores: self,
             lane: terms.lane,
