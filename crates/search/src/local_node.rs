@@ -18,6 +18,7 @@ use crate::peers::Peers;
 use crate::piece::cut;
 use crate::protocol::{Reply, Task, Terms, Vitals};
 use crate::scatter::Scatter;
+use crate::schedule::guesses::Guesses;
 use crate::schedule::hedging::{PULSE, Role};
 use crate::schedule::pace::SLICE_OUTPUT_BYTES;
 use crate::schedule::placement::Neighbours;
@@ -33,6 +34,7 @@ pub struct LocalNode {
     pub config: Config,
     pub index_url: String,
     pub peers: Arc<Peers>,
+    pub guesses: Guesses,
     pub pool: Arc<Pool>,
     pub recall: Option<Recall>,
     pub groups: Arc<KnownGroups>,
@@ -66,6 +68,7 @@ impl LocalNode {
             sources: Arc::default(),
             filters,
             peers,
+            guesses: Guesses::default(),
             pool,
             transport,
             jobs: LargeJobs::start(services),

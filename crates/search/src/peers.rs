@@ -61,6 +61,16 @@ impl Peers {
         if self.is_me(node) { health.has_slow_link() } else { health.is_out(node) }
     }
 
+    /// Whether the slices that it has should leave it. Not giving it new ones costs nothing, and takes less.
+    pub fn is_lost(&self, node: &NodeAddress) -> bool {
+        let health = self.health.lock();
+        if self.is_me(node) { health.has_slow_link() } else { health.is_lost(node) }
+    }
+
+    pub fn harmless_silence(&self) -> Duration {
+        self.health.lock().harmless_silence()
+    }
+
     pub fn standing(&self, node: &NodeAddress) -> Standing {
         match self.is_out(node) {
             false => Standing::Fit,

@@ -91,7 +91,8 @@ impl Scatter {
         let (sender, receiver) = mpsc::unbounded_channel();
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (neighbours, mut watch) = (local.neighbours(), Watch::new(role, hedging, local.config.patience));
+        let neighbours = local.neighbours();
+        let mut watch = Watch::new(role, hedging, local.config.patience, local.guesses.clone());
         watch.own_delay = local.peers.usual_round_trip();
         Self {
             neighbours,
@@ -207,6 +208,7 @@ impl Scatter {
         attempts.for_each(|attempt| self.local.peers.ping(&attempt.assignment.node));
         let stranded = self.slices.iter().filter(|(_, slice)| self.is_stranded(slice));
         let stranded = Vec::from_iter(stranded.map(|(id, _)| *id));
+        self.watch.harmless_silence = self.local.peers.harmless_silence();
         for action in self.watch.tick(TICK, &stranded) {
             match action {
                 Action::Hedge(slice) => {
@@ -223,12 +225,14 @@ impl Scatter {
         self.vitals.report(self.spent(), false);
     }
 
-    /// It is only on nodes that are out or overtaken, and there is a better place. A scan can wait to see whether it is a hiccup.
+    /// It is only on nodes that are lost or overtaken, and there is a better place. A scan can wait to see whether it is a hiccup.
     fn is_stranded(&self, slice: &Slice) -> bool {
-        let is_out = |it: &Assignment| self.local.peers.is_out(&it.node) || self.overtaken.contains(&it.node);
+        let (peers, is_overtaken) = (&self.local.peers, |it: &Assignment| self.overtaken.contains(&it.node));
+        let is_lost = |it: &Assignment| peers.is_lost(&it.node) || is_overtaken(it);
+        let is_out = |it: &Assignment| peers.is_out(&it.node) || is_overtaken(it);
         slice.task.terms.hedging
             && !slice.task.terms.lane.is_bulk()
-            && slice.attempts.iter().all(|attempt| is_out(&attempt.assignment))
+            && slice.attempts.iter().all(|attempt| is_lost(&attempt.assignment))
             && !is_out(&assign(&self.local, slice, (&self.second_opinions, &self.overtaken), &mut None))
     }
 

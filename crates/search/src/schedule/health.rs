@@ -17,6 +17,9 @@ use super::hedging::PULSE;
 const TOLERANCE: Duration = Duration::from_millis(100);
 /// No node that is only busy leaves a ping unanswered for so much longer.
 const SILENCE_OF_THE_DEAD: Duration = Duration::from_millis(400);
+const HICCUPS_KEPT_FOR: Duration = Duration::from_secs(10);
+/// A longer round trip was an outage, and says nothing of how busy nodes are.
+const LONGEST_HICCUP: Duration = Duration::from_secs(2);
 
 /// From the best to the worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +37,8 @@ pub struct Health {
     usual: Duration,
     /// The median of what its peers say is theirs. One peer alone shows nothing.
     usual_for_peers: Option<Duration>,
+    /// The median of its peers' hiccups. It is long only where most nodes are starved, or this one is.
+    usual_hiccup: Duration,
 }
 
 #[derive(Default)]
@@ -41,6 +46,8 @@ struct Record {
     ping: Option<Ping>,
     /// The last two. One long round trip alone is a hiccup, and no slow link.
     round_trips: [Duration; 2],
+    /// Its longest round trip of late, and when that ended.
+    hiccup: Option<(Duration, Instant)>,
     usual_for_it: Option<Duration>,
     /// This node's usual round trip when it sent the ping that brought that answer.
     usual_when_asked: Duration,
@@ -54,6 +61,10 @@ enum Ping {
 }
 
 impl Record {
+    fn hiccup(&self) -> Duration {
+        self.hiccup.filter(|(_, ended)| ended.elapsed() < HICCUPS_KEPT_FOR).map_or(Duration::ZERO, |it| it.0)
+    }
+
     fn round_trip(&self) -> Duration {
         self.round_trips[0].min(self.round_trips[1])
     }
@@ -82,7 +93,11 @@ impl Health {
         (record.usual_for_it, record.is_unreachable) = (answer, answer.is_none());
         if answer.is_some() {
             record.round_trips = [record.round_trips[1], sent.elapsed()];
+            if (record.hiccup()..LONGEST_HICCUP).contains(&sent.elapsed()) {
+                record.hiccup = Some((sent.elapsed(), Instant::now()));
+            }
         }
+        self.usual_hiccup = median(self.peers.values().map(Record::hiccup).collect());
         let answering = self.peers.values().filter_map(|it| Some((it.round_trip(), it.usual_for_it?)));
         let (ours, theirs): (Vec<_>, Vec<_>) = answering.unzip();
         (self.usual, self.usual_for_peers) = (median(ours), (theirs.len() > 1).then(|| median(theirs)));
@@ -94,6 +109,21 @@ impl Health {
 
     pub fn usual_round_trip(&self) -> Duration {
         self.usual
+    }
+
+    /// A shorter silence says nothing against a node, since most have lately come back from one like it.
+    pub fn harmless_silence(&self) -> Duration {
+        2 * self.usual_hiccup
+    }
+
+    /// It is out, and not only for a silence that is harmless.
+    pub fn is_lost(&self, peer: &NodeAddress) -> bool {
+        self.is_out(peer)
+            && self.peers.get(peer).is_some_and(|record| match record.ping {
+                _ if record.is_unreachable => true,
+                Some(Ping::UnderWay { sent, .. }) if sent.elapsed() > self.harmless_silence() => true,
+                _ => record.round_trip() > self.harmless_silence(),
+            })
     }
 
     pub fn has_slow_link(&self) -> bool {
@@ -201,6 +231,25 @@ mod tests {
             };
             assert_eq!([verdict_after(1).await, verdict_after(1).await], [Sound, PerhapsSlow]);
             assert_eq!(verdict_after(theirs).await, verdict);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silence_is_harmless_only_while_most_peers_have_lately_come_back_from_one() {
+        for (starved, since, is_lost) in [(1, 1, true), (2, 1, false), (2, 11, true)] {
+            let (mut health, peers) = (Health::default(), ["a", "b", "c"].map(str::to_owned));
+            for (number, peer) in peers.iter().enumerate() {
+                health.begin_ping(peer);
+                advance(Duration::from_millis(if number < starved { 400 } else { 1 })).await;
+                health.end_ping(peer, Some(Duration::ZERO));
+            }
+            advance(Duration::from_secs(since)).await;
+            peers.iter().for_each(|peer| assert!(health.begin_ping(peer)));
+            health.end_ping(&peers[0], Some(Duration::ZERO));
+            advance(Duration::from_millis(500)).await;
+            assert!(health.is_out(&peers[2]) && health.is_lost(&peers[2]) == is_lost);
+            advance(Duration::from_millis(500)).await;
+            assert!(health.is_lost(&peers[2]));
         }
     }
 

@@ -7,6 +7,8 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::guesses::Guesses;
+
 /// How often a running attempt reports to its parent.
 pub const PULSE: Duration = Duration::from_millis(100);
 const LEAST_SILENCE: Duration = PULSE.saturating_mul(4);
@@ -75,11 +77,13 @@ pub struct Watch {
     patience: Duration,
     /// How late this node's own link makes every attempt seem.
     pub own_delay: Duration,
+    /// Sound nodes have lately been silent for nearly so long.
+    pub harmless_silence: Duration,
     /// A scan can wait for a slice that crawls.
     pub is_hunt: bool,
     now: Duration,
     slices: BTreeMap<SliceId, Slice>,
-    most_slices: usize,
+    guesses: Guesses,
     total: Account,
     /// So that many small slices of reads do not pay for hedging the few large ones of probes.
     by_kind: BTreeMap<Kind, Account>,
@@ -96,7 +100,9 @@ struct Slice {
     /// From when the patience counts. Unlike `progressed`, a hedge that only repeats a stalled attempt's first steps
     /// does not renew it.
     advanced: Duration,
+    /// Those that the budget has paid for.
     hedges: u64,
+    has_guessed: bool,
     attempts: Vec<Attempt>,
 }
 
@@ -109,6 +115,8 @@ struct Attempt {
     reach: Option<u64>,
     /// When that was first known. Until then it may have been in a queue.
     began: Option<Duration>,
+    /// It has been replaced, and not been heard since.
+    is_taken_for_lost: bool,
 }
 
 impl Attempt {
@@ -119,16 +127,17 @@ impl Attempt {
 }
 
 impl Watch {
-    pub fn new(role: Role, hedging: bool, patience: Duration) -> Self {
+    pub fn new(role: Role, hedging: bool, patience: Duration, guesses: Guesses) -> Self {
         Self {
             role,
             hedging,
             patience,
             own_delay: Duration::ZERO,
+            harmless_silence: Duration::ZERO,
             is_hunt: false,
             now: Duration::ZERO,
             slices: BTreeMap::new(),
-            most_slices: 0,
+            guesses,
             total: Account::default(),
             by_kind: BTreeMap::new(),
             latencies: BTreeMap::new(),
@@ -142,9 +151,19 @@ impl Watch {
         self.by_kind.entry(kind).or_default().launched += 1;
         self.slices.insert(
             slice,
-            Slice { kind, weight, progressed: self.now, advanced: self.now, hedges: 0, attempts: Vec::new() },
+            Slice {
+                kind,
+                weight,
+                progressed: self.now,
+                advanced: self.now,
+                hedges: 0,
+                has_guessed: false,
+                attempts: Vec::new(),
+            },
         );
-        self.most_slices = self.most_slices.max(self.slices.len());
+        if self.is_hunt {
+            self.guesses.launched(weight);
+        }
     }
 
     pub fn started(&mut self, slice: SliceId, id: AttemptId) {
@@ -157,6 +176,7 @@ impl Watch {
                 progressed: now,
                 reach: None,
                 began: None,
+                is_taken_for_lost: false,
             });
         }
     }
@@ -179,6 +199,11 @@ impl Watch {
         let Some(attempt) = slice.attempts.iter_mut().find(|known| known.id == attempt) else { return false };
         self.pulse_gaps.push(self.now - attempt.heard);
         attempt.heard = self.now;
+        if std::mem::take(&mut attempt.is_taken_for_lost) {
+            self.total.hedged += 1;
+            self.by_kind.entry(slice.kind).or_default().hedged += 1;
+            slice.hedges += 1;
+        }
         if !progressed {
             return false;
         }
@@ -226,6 +251,9 @@ impl Watch {
         if slice.attempts.first().is_some_and(|first| first.id != attempt) {
             self.total.hedged -= slice.hedges;
             self.by_kind.entry(slice.kind).or_default().hedged -= slice.hedges;
+            if slice.has_guessed {
+                self.guesses.won(slice.weight);
+            }
         }
     }
 
@@ -240,6 +268,7 @@ impl Watch {
         // What is usual right now sets the bar, so a slow store or a busy cluster causes no storm.
         let silence =
             (LEAST_SILENCE + 2 * self.own_delay).max(self.pulse_gaps.quantile(0.9).unwrap_or_default() * 3);
+        let silence = silence.max(self.harmless_silence);
         let stall =
             (LEAST_STALL + 2 * self.own_delay).max(self.progress_gaps.quantile(0.9).unwrap_or_default() * 2);
         let usual = self.usual_latencies();
@@ -283,29 +312,40 @@ impl Watch {
         }
 
         stragglers.sort_unstable_by(|a, b| b.cmp(a));
-        let mut attempts: usize = self.slices.values().map(|slice| slice.attempts.len()).sum();
         for (trouble, stalled_for, id) in stragglers {
-            // On starved nodes every attempt seems lost by turns. So one is replaced for free only in the place of a slice that
-            // has ended, or before it is given up untried.
-            if trouble == Trouble::Lost && (attempts < self.most_slices || stalled_for > self.patience / 4) {
-                attempts += 1;
-                actions.push(Action::Replace(id));
+            let slice = self.slices.get_mut(&id).expect("it is running");
+            let left = HEDGES_AT_ONCE + self.total.earned(self.now) - self.total.hedged as f64;
+            // Whatever others have spent, no slice is given up untried.
+            let is_last_chance = stalled_for > self.patience / 4;
+            if trouble == Trouble::Lost {
+                // It is paid for only if it is heard again. So all that a dead node has move at once, while starved nodes,
+                // which all seem lost by turns, soon overdraw the budget.
+                if left >= 0.0 || is_last_chance {
+                    slice.attempts.last_mut().expect("it has one in trouble").is_taken_for_lost = true;
+                    actions.push(Action::Replace(id));
+                }
                 continue;
             }
-            let slice = self.slices.get_mut(&id).expect("it is running");
             let of_kind = self.by_kind.entry(slice.kind).or_default();
-            let in_budget = (self.total.hedged + 1) as f64 <= HEDGES_AT_ONCE + self.total.earned(self.now);
             // An attempt that has stopped may never finish. One that is only late mostly waits for its last
             // request, so it gets half the budget, and no advance from each of a query's many relays.
             let is_advance = self.role == Role::Coordinator && self.total.hedged == 0;
             let worth_it = trouble > Trouble::Late
                 || is_advance
                 || (of_kind.hedged + 1) as f64 <= of_kind.earned(self.now) / 2.0;
-            if in_budget && worth_it {
+            let is_guess = self.is_hunt
+                && !is_last_chance
+                && !usual.contains_key(&slice.kind)
+                && (self.total.hedged + 1) as f64 > HEDGED_SHARE * self.total.launched as f64;
+            if left >= 1.0
+                && worth_it
+                && (!is_guess || self.guesses.take(slice.weight, trouble > Trouble::Late))
+            {
                 self.total.hedged += 1;
                 of_kind.hedged += 1;
                 slice.hedges += 1;
-                actions.push(if trouble == Trouble::Lost { Action::Replace(id) } else { Action::Hedge(id) });
+                slice.has_guessed |= is_guess;
+                actions.push(Action::Hedge(id));
             }
         }
         actions
@@ -360,7 +400,7 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(30);
 
     fn watching(slices: u64, hedging: bool) -> Watch {
-        let mut watch = Watch::new(Role::Coordinator, hedging, PATIENCE);
+        let mut watch = Watch::new(Role::Coordinator, hedging, PATIENCE, Guesses::default());
         for slice in 0..slices {
             watch.add(slice, KIND, 1);
             watch.started(slice, slice);
@@ -403,16 +443,24 @@ mod tests {
         let pulse = |slice| [Some(false), None, Some(true)][slice as usize];
         assert_eq!(run(&mut watching(3, true), 4, |slice| pulse(slice).or(Some(true))), [Action::Hedge(0)]);
         let mut watch = watching(3, true);
-        watch.total.hedged = 100;
+        watch.total.hedged = 3;
         watch.finished(2, 2);
         assert_eq!(run(&mut watch, 5, pulse), [Action::Replace(1)]);
     }
 
     #[test]
-    fn silence_widens_a_query_only_by_its_budget_and_no_slice_is_given_up_untried() {
+    fn all_slices_of_a_silent_zone_are_replaced_at_once_while_the_others_go_on() {
+        let replaced = run(&mut watching(99, true), 5, |slice| (slice >= 33).then_some(true));
+        assert!(replaced.len() == 33 && (0..33).all(|slice| replaced.contains(&Action::Replace(slice))));
+    }
+
+    #[test]
+    fn silence_that_proves_harmless_stops_replacements_and_yet_no_slice_is_given_up_untried() {
         let mut watch = watching(100, true);
-        assert_eq!(run(&mut watch, 5, |_| None).len(), 11);
-        let later = run(&mut watch, 290, |_| None);
+        assert_eq!(run(&mut watch, 5, |slice| (slice >= 30).then_some(true)).len(), 30);
+        assert_eq!(run(&mut watch, 20, |_| Some(true)), []);
+        assert_eq!(run(&mut watch, 70, |_| None), []);
+        let later = run(&mut watch, 220, |_| None);
         assert!((0..100).all(|slice| later.contains(&Action::Replace(slice))));
     }
 

@@ -2,6 +2,7 @@
 
 pub mod fair;
 pub mod giving_way;
+pub mod guesses;
 pub mod health;
 pub mod hedging;
 pub mod memory;

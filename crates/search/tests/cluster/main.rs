@@ -3,6 +3,7 @@
 mod answers;
 mod bounds;
 mod confined;
+mod estate;
 mod faults;
 mod filters;
 mod gone_files;

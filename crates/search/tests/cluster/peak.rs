@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use spoor_search::{SearchRequest, Status, SweepRequest, Tuning};
+use spoor_search::{Event, SearchRequest, Status, SweepRequest, Tuning};
 use spoor_store::testing::Faults;
 use tokio::time::{Instant, sleep};
 
@@ -133,6 +133,31 @@ async fn a_node_that_answers_pings_but_reads_slowly_holds_up_not_even_its_own_hu
     assert!(slowest.iter().all(|seconds| *seconds <= 1.4), "{slowest:.2?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_sweep_does_not_wait_behind_scans_that_get_no_core() {
+    let mut seconds = Vec::new();
+    for starves_scans in [false, true] {
+        let rig = twelve().await;
+        rig.mishaps.lock().starves_scans = starves_scans;
+        let scans = join_all((0..2).map(async |_| {
+            let counted = rig.search(request("/./ | count")).await;
+            assert_eq!(counted.rows[0]["count"], rig.entries.len());
+        }));
+        let sweep = async {
+            sleep(Duration::from_millis(if starves_scans { 5_000 } else { 0 })).await;
+            let indicators =
+                (0..200).map(|n| format!("10.9.9.{n}")).chain((0..20).map(|n| format!("user{n}x")));
+            let swept = crate::routers::sweep(&rig, indicators.collect(), Tuning::default()).await;
+            let count = |it: &Event| if let Event::Indicator(report) = it { report.count } else { 0 };
+            assert_eq!(swept.events.iter().map(count).sum::<u64>(), rig.entries.len() as u64);
+            swept.summary.stats.elapsed_seconds
+        };
+        seconds.push(tokio::join!(scans, sweep).1);
+    }
+    println!("{seconds:.2?}");
+    assert!(seconds[1] < 2.0 * seconds[0]);
+}
+
 /// Each node runs for about a second, and then stands still for about 0.4 s.
 #[tokio::test(start_paused = true)]
 async fn starved_nodes_are_not_given_all_their_work_again() {
@@ -168,5 +193,5 @@ async fn starved_nodes_are_not_given_all_their_work_again() {
         never = starve => never,
     };
     println!("{repeated} slices sent again");
-    assert!(repeated < 3 * 400);
+    assert!(repeated < 3 * 400 / 2);
 }

@@ -78,6 +78,8 @@ pub struct Mishaps {
     pub paused: f64,
     /// A worker that stops looks busy to its node, so only a hedge can get round it.
     pub spins: bool,
+    /// The cores are full, so that a scan's worker takes seconds to see each reply.
+    pub starves_scans: bool,
     random: StdRng,
     pub started: Vec<AbortHandle>,
 }
@@ -108,10 +110,15 @@ impl Process for Simulated {
 }
 
 impl Launcher for Tasks {
-    fn launch(&self, _: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
+    fn launch(&self, lane: Lane) -> BoxFuture<'static, std::io::Result<Launched>> {
         let (ours, theirs) = tokio::io::duplex(1 << 16);
-        let opener = opener(self.store.clone());
-        let Mishaps { killed, paused, spins, ref mut random, ref mut started } = *self.mishaps.lock();
+        let Mishaps { killed, paused, spins, starves_scans, ref mut random, ref mut started } =
+            *self.mishaps.lock();
+        let starved = Faults { stall_rate: 1.0, stall: Duration::from_secs(2), ..Faults::default() };
+        let opener = opener(match starves_scans && lane == Lane::Background {
+            true => FaultyStore::new(Arc::new(self.store.clone()), 0, starved),
+            false => self.store.clone(),
+        });
         let (fate, after) = (random.random::<f64>(), Duration::from_millis(random.random_range(0..60)));
         let worker = tokio::spawn(async move {
             let mut serving = serve_worker(Box::new(theirs), opener).boxed();
@@ -229,6 +236,7 @@ impl Rig {
             killed: 0.0,
             paused: 0.0,
             spins: true,
+            starves_scans: false,
             random: StdRng::seed_from_u64(2),
             started: Vec::new(),
         }));
