@@ -14,6 +14,10 @@ const HEADER_BYTES: usize = 12;
 const ZSTD_LEVEL: i32 = 1;
 /// More than the fields that any type has gained.
 const PADDING: [u8; 64] = [0; 64];
+/// Begins a frame that every zstd decoder skips. Its length follows.
+const SKIPPED_FRAME: [u8; 4] = 0x184D_2A50_u32.to_le_bytes();
+/// So many of an object's first bytes hold its [label](seal_labelled).
+pub const LABELLED_BYTES: u64 = 128;
 
 pub fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("catalog types have no value that fails to encode").into()
@@ -29,11 +33,29 @@ pub fn decode_grown<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CatalogError
 }
 
 pub fn seal(value: &impl Serialize) -> Bytes {
+    seal_after(&[], value)
+}
+
+/// The label can be read from the object's first bytes, and so has a checksum of its own. [`unseal`] passes over it.
+pub fn seal_labelled(label: &impl Serialize, value: &impl Serialize) -> Bytes {
+    let label = encode(label);
+    let (length, checksum) = (label.len() as u32 + 4, crc32fast::hash(&label));
+    seal_after(&[&SKIPPED_FRAME[..], &length.to_le_bytes(), &checksum.to_le_bytes(), &label].concat(), value)
+}
+
+/// `None` if these first bytes of an object hold no sound one.
+pub fn label_of<T: DeserializeOwned>(start: &[u8]) -> Option<T> {
+    let (length, rest) = start.get(HEADER_BYTES..)?.strip_prefix(&SKIPPED_FRAME)?.split_first_chunk()?;
+    let (checksum, label) = rest.get(..u32::from_le_bytes(*length) as usize)?.split_first_chunk()?;
+    decode(label).ok().filter(|_| crc32fast::hash(label) == u32::from_le_bytes(*checksum))
+}
+
+fn seal_after(frame: &[u8], value: &impl Serialize) -> Bytes {
     let plain = encode(value);
     let length = u32::try_from(plain.len()).expect("no catalog object comes near 4 GiB").to_le_bytes();
     let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("zstd compresses any input");
-    let checksum = checksum(VERSION, &[&length, &packed]).to_le_bytes();
-    [&MAGIC[..], &[VERSION], &checksum, &length, &packed].concat().into()
+    let checksum = checksum(VERSION, &[&length, frame, &packed]).to_le_bytes();
+    [&MAGIC[..], &[VERSION], &checksum, &length, frame, &packed].concat().into()
 }
 
 /// From format 3 on it covers the version, which one flipped bit would otherwise turn into an earlier one.
@@ -81,6 +103,22 @@ mod tests {
         sealed[4..8].copy_from_slice(&sum.to_le_bytes());
         let refusal = unseal::<String>(&sealed).unwrap_err().to_string();
         assert!(refusal.contains("a later release") && !refusal.contains("damaged"), "{refusal}");
+    }
+
+    #[test]
+    fn a_label_is_read_as_it_was_written_or_not_at_all() {
+        let label = [u64::MAX; 5];
+        let sealed = seal_labelled(&label, &"some text");
+        assert_eq!(unseal::<String>(&sealed).unwrap(), "some text");
+        assert_eq!(label_of(&sealed[..sealed.len().min(LABELLED_BYTES as usize)]), Some(label));
+        assert_eq!(label_of::<[u64; 5]>(&seal(&label)), None);
+        for bit in 0..sealed.len() * 8 {
+            let mut damaged = sealed.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            for start in [&damaged, &sealed[..bit / 8]] {
+                assert!(label_of::<[u64; 5]>(start).is_none_or(|it| it == label), "bit {bit}");
+            }
+        }
     }
 
     #[test]

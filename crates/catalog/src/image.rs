@@ -28,7 +28,7 @@ pub struct Image(Head);
 
 impl Image {
     pub fn of(ledger: &Ledger) -> Self {
-        Self(ledger.view().head.clone())
+        Self(ledger.view().head.as_stored())
     }
 
     pub fn encode(&self) -> Bytes {

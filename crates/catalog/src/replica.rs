@@ -5,22 +5,23 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use spoor_model::{Environment, SourceId};
 use spoor_net::NodeAddress;
 use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinError;
 use tokio::time::Instant;
 
-use crate::log::{Bucket, Group, Head, StoredHead, Swap};
+use crate::log::{Bucket, Glance, Group, Head, Label, StoredHead, Swap, size};
 use crate::runs::{Cache, Run};
 use crate::state::State;
-use crate::{CatalogError, Snapshot, codec};
+use crate::{CatalogError, SEVENTH, Snapshot, codec};
 
 /// Further callers share the next read, so a busy node's requests stay bounded.
 const CONFIRMATIONS_IN_FLIGHT: usize = 8;
-/// A larger head counts as several. Slow reads of it slow the commits, which makes it larger: see `journal/large-estate.md`.
+/// Before format 7 each reads the whole head, and a larger one counts as several: see `journal/large-estate.md`.
 const HEAD_BYTES_PER_CONFIRMATION: usize = 32 << 10;
 /// Or those that hang since an outage would hold up all others after it.
 const CONFIRMATION_COUNTS_FOR: std::time::Duration = std::time::Duration::from_secs(1);
@@ -46,6 +47,9 @@ pub struct Replica {
     pub snapshots: watch::Sender<Arc<Snapshot>>,
     /// Names nobody until the node is admitted.
     pub leaders: watch::Sender<Option<NodeAddress>>,
+    /// The head that the leader was last heard to be writing, with only its new commits. It may never be stored, and
+    /// counts only once the store shows its label.
+    pub drafts: watch::Sender<Option<Arc<Head>>>,
     admitted: AtomicBool,
     /// The last confirmation to end had tried in vain for as long as one may.
     pub is_unreachable: AtomicBool,
@@ -57,6 +61,8 @@ pub struct Replica {
     /// A read of the head that has not been sent yet, and so is fresh for anyone who joins it.
     unsent: Mutex<Option<Confirmation>>,
     confirmations: Semaphore,
+    /// Held while a confirmation reads the whole head.
+    reading_whole: Arc<tokio::sync::Mutex<()>>,
     /// By the number of sources that had been added: when the store was last asked, and showed no more. So the times never fall.
     without_later_sources: Mutex<BTreeMap<u32, Instant>>,
 }
@@ -95,6 +101,7 @@ impl Replica {
             views: Default::default(),
             snapshots: Default::default(),
             leaders: Default::default(),
+            drafts: Default::default(),
             admitted: false.into(),
             is_unreachable: false.into(),
             displaced: Default::default(),
@@ -102,6 +109,7 @@ impl Replica {
             advancing: Default::default(),
             unsent: Mutex::default(),
             confirmations: Semaphore::new(CONFIRMATIONS_IN_FLIGHT),
+            reading_whole: Default::default(),
             without_later_sources: Mutex::default(),
         };
         replica.absorb(stored).await?;
@@ -136,7 +144,8 @@ impl Replica {
 
     fn schedule_confirmation(self: Arc<Self>) -> Confirmation {
         let task = tokio::spawn(async move {
-            let bytes: usize = self.view().head.tail.iter().map(|group| group.sealed.len()).sum();
+            let bytes =
+                Some(self.view()).filter(|it| it.head.format < SEVENTH).map_or(0, |it| size(&it.head.tail));
             let count = bytes.div_ceil(HEAD_BYTES_PER_CONFIRMATION).clamp(1, CONFIRMATIONS_IN_FLIGHT);
             let permit = self.confirmations.acquire_many(count as u32).await;
             self.unsent.lock().take();
@@ -171,12 +180,56 @@ impl Replica {
             }
             outcome
         });
-        task.map(|ended| ended.unwrap_or_else(|error| Err(CatalogError::Unavailable(error.to_string()))))
-            .boxed()
-            .shared()
+        task.map(ended).boxed().shared()
     }
 
-    async fn catch_up(&self) -> Result<(), CatalogError> {
+    /// The store says which head is the newest, in a few bytes. As a rule the leader has sent that one already.
+    async fn catch_up(self: &Arc<Self>) -> Result<(), CatalogError> {
+        let known = self.view();
+        if known.head.format < SEVENTH {
+            return self.read_whole().await;
+        }
+        let Some(Glance { label, etag }) = self.bucket.glance_unless(&known.etag).await? else {
+            return Ok(());
+        };
+        let later = label.filter(|label| label.write() > known.head.write);
+        tokio::select! {
+            biased;
+            Some(fed) = OptionFuture::from(later.map(|label| self.until_fed(label, etag))) => fed,
+            read = self.read_whole_in_turn() => read,
+        }
+    }
+
+    /// Waits until the replica is at or past the head that the store has shown with this label and tag.
+    async fn until_fed(&self, label: Label, etag: String) -> Result<(), CatalogError> {
+        let (mut views, mut drafts) = (self.views.subscribe(), self.drafts.subscribe());
+        loop {
+            let (view, draft) = (self.view(), drafts.borrow().clone());
+            if view.head.has_reached(label) {
+                return Ok(());
+            }
+            if let Some(draft) = draft.filter(|it| it.label() == label && it.write == view.head.write + 1) {
+                return self.absorb(StoredHead { head: Head::clone(&draft), etag }).await;
+            }
+            tokio::select! {
+                biased;
+                _ = views.changed() => {}
+                _ = drafts.changed() => {}
+            }
+        }
+    }
+
+    /// One read at a time, however many wait. Slow reads would otherwise breed more, and slow the leader's writes.
+    async fn read_whole_in_turn(self: &Arc<Self>) -> Result<(), CatalogError> {
+        let turn =
+            tokio::time::timeout(self.bucket.read_timeout, self.reading_whole.clone().lock_owned()).await;
+        let turn = turn.map_err(|_| CatalogError::Unavailable("the store does not answer".into()))?;
+        let replica = self.clone();
+        // The store sends its bytes even if the caller no longer waits, so it keeps its turn.
+        ended(tokio::spawn(async move { replica.read_whole().await.map(|()| drop(turn)) }).await)
+    }
+
+    async fn read_whole(&self) -> Result<(), CatalogError> {
         let known = self.view();
         let Some(stored) = self.bucket.head_unless(&known.etag).await? else { return Ok(()) };
         if !stored.head.descends_from(&known.head) {
@@ -257,6 +310,8 @@ impl Replica {
             return Err(codec::corrupt(format!("the log ends at {}, not at {}", state.seq(), head.seq)));
         }
         state.flush(head.layout.checkpoint_seq());
+        // The leader may keep more groups in memory than this replica got from the store.
+        head.tail_after = head.tail_after.max(known.head.tail_after);
         head.tail = [known.head.groups_after(head.tail_after), head.groups_after(known.head.seq)].concat();
         let runs = head.layout.runs.iter().map(|reference| {
             let open = known.runs.iter().find(|run| run.reference == *reference).cloned();
@@ -303,6 +358,10 @@ impl Replica {
             std::mem::replace(old, holder.map(|holder| holder.address)) != *old
         });
     }
+}
+
+fn ended(task: Result<Result<(), CatalogError>, JoinError>) -> Result<(), CatalogError> {
+    task.unwrap_or_else(|error| Err(CatalogError::Unavailable(error.to_string())))
 }
 
 fn apply(state: &mut State, groups: &[Group]) -> Result<(), CatalogError> {

@@ -1,40 +1,91 @@
 //! New heads flow from the leader down a tree of nodes, each stripped of the commits already sent.
+//!
+//! Each is sent as a *draft* while the leader still writes it. So a node that sees its label in the store has its
+//! commits already, and need neither read them nor wait for the leader's word.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use spoor_model::Seq;
 use spoor_net::{NetError, NodeAddress, Services, call_stream, serve_stream};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::members::{RELAYS, followers};
 use super::node::{Node, Question};
-use crate::log::StoredHead;
+use crate::SEVENTH;
+use crate::log::{Head, Label, StoredHead};
+use crate::replica::View;
 
 const SERVICE: &str = "catalog.feed";
+const SERVICE_WITH_DRAFTS: &str = "catalog.feed.7";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// A leader with followers writes every second, so a feed that is silent for longer is broken.
 const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
+#[derive(Serialize, Deserialize)]
+enum FeedItem {
+    Stored(StoredHead),
+    /// The successor of the last head sent, while the leader writes it.
+    Draft(Arc<Head>),
+    /// The last draft is stored, under this tag.
+    DraftStored(String),
+}
+
+/// What is yet to be sent to one node.
+struct Feed {
+    views: watch::Receiver<Arc<View>>,
+    /// `None` for a node that takes none.
+    drafts: Option<watch::Receiver<Option<Arc<Head>>>>,
+    known: Seq,
+    view_sent: Weak<View>,
+    draft_sent: Option<Label>,
+}
+
+impl Feed {
+    async fn next(&mut self) -> Option<FeedItem> {
+        loop {
+            let view = self.views.borrow_and_update().clone();
+            if !std::mem::replace(&mut self.view_sent, Arc::downgrade(&view)).ptr_eq(&self.view_sent) {
+                let (known, etag) = (self.known, view.etag.clone());
+                self.known = known.max(view.head.seq);
+                return Some(if self.draft_sent == Some(view.head.label()) {
+                    FeedItem::DraftStored(etag)
+                } else {
+                    FeedItem::Stored(StoredHead { head: view.head.without_commits_through(known), etag })
+                });
+            }
+            let draft = self.drafts.as_mut().and_then(|drafts| drafts.borrow_and_update().clone());
+            if let Some(draft) = draft.filter(|it| it.write == view.head.write + 1)
+                && self.draft_sent.replace(draft.label()) != Some(draft.label())
+            {
+                return Some(FeedItem::Draft(draft));
+            }
+            tokio::select! {
+                biased;
+                changed = self.views.changed() => changed.ok()?,
+                Some(changed) = OptionFuture::from(self.drafts.as_mut().map(|it| it.changed())) => changed.ok()?,
+            }
+        }
+    }
+}
+
 pub fn offer(node: &Arc<Node>, services: &Services) {
     let (views, stop) = (node.replica.views.subscribe(), node.stop.clone());
-    let handler = move |known: Seq| {
-        let mut views = views.clone();
-        views.mark_changed();
-        let heads = stream::unfold((views, known), |(mut views, known)| async move {
-            views.changed().await.ok()?;
-            let view = views.borrow_and_update().clone();
-            let mut head = view.head.clone();
-            head.tail.retain(|group| group.last > known);
-            Some((StoredHead { head, etag: view.etag.clone() }, (views, known.max(view.head.seq))))
-        });
-        heads.take_until(stop.clone().cancelled_owned())
+    let items = move |known: Seq, drafts| {
+        let feed = Feed { views: views.clone(), drafts, known, view_sent: Weak::new(), draft_sent: None };
+        let items = stream::unfold(feed, |mut feed| async move { Some((feed.next().await?, feed)) });
+        items.take_until(stop.clone().cancelled_owned())
     };
-    services.register(SERVICE, serve_stream(handler));
+    let (drafts, with_drafts) = (node.replica.drafts.subscribe(), items.clone());
+    services
+        .register(SERVICE_WITH_DRAFTS, serve_stream(move |known| with_drafts(known, Some(drafts.clone()))));
+    let stored = async |item| if let FeedItem::Stored(head) = item { Some(head) } else { None };
+    services.register(SERVICE, serve_stream(move |known| items(known, None).filter_map(stored)));
 }
 
 /// A new leader's word that it has a head worth fetching. It saves a node the wait for its next read of
@@ -102,14 +153,37 @@ async fn parent_changes(node: &Node, current: &Option<NodeAddress>) {
 
 async fn listen(node: &Node, parent: Option<&NodeAddress>) {
     let Some(parent) = parent else { return std::future::pending().await };
-    let mut heads = subscribe(node, parent);
-    while let Ok(Some(Ok(head))) = timeout(SILENCE_LIMIT, heads.next()).await {
-        if let Err(error) = node.replica.absorb(head).await {
-            if !node.replica.is_displaced() {
+    let (replica, mut draft) = (&node.replica, None);
+    let has_drafts = || replica.view().head.format >= SEVENTH;
+    let (with_drafts, known) = (has_drafts(), replica.view().head.seq);
+    let mut items = if with_drafts {
+        call_stream(&*node.transport, parent, SERVICE_WITH_DRAFTS, &known)
+    } else {
+        subscribe(node, parent).map_ok(FeedItem::Stored).boxed()
+    };
+    loop {
+        // A leader that was only slow has the most to tell, so the next feed begins at once.
+        let Ok(next) = timeout(SILENCE_LIMIT, items.next()).await else { return };
+        let Some(Ok(item)) = next else { break };
+        let stored = match (item, &draft) {
+            (FeedItem::Stored(stored), _) => stored,
+            (FeedItem::Draft(head), _) => {
+                draft = Some(head);
+                replica.drafts.send_replace(draft.clone());
+                continue;
+            }
+            (FeedItem::DraftStored(etag), Some(head)) => StoredHead { head: Head::clone(head), etag },
+            (FeedItem::DraftStored(_), None) => break,
+        };
+        if let Err(error) = replica.absorb(stored).await {
+            if !replica.is_displaced() {
                 tracing::warn!(%error, "cannot follow the catalog");
-                node.replica.confirm_in_background();
+                replica.confirm_in_background();
             }
             break;
+        }
+        if has_drafts() != with_drafts {
+            return;
         }
     }
     tokio::time::sleep(RETRY_PAUSE).await;

@@ -84,7 +84,7 @@ async fn read_head(node: &Node, attempt: u64) -> bool {
         return node.replica.confirm().await.is_ok();
     }
     // A confirmation would queue behind those that hang, or that watch a leader's slow writes.
-    node.replica.bucket.head_unless(&node.replica.view().etag).await.is_ok()
+    node.replica.bucket.glance_unless(&node.replica.view().etag).await.is_ok()
 }
 
 async fn read_ledger(node: &Node) -> bool {

@@ -16,7 +16,7 @@ use spoor_store::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::{CheckpointRef, Head, Layout, Name, StoredHead};
+use super::{CheckpointRef, Head, Label, Layout, Name, StoredHead};
 use crate::{CatalogError, Snapshot, codec};
 
 const HEAD: &str = "catalog/head";
@@ -33,8 +33,9 @@ const SMALL_SNAPSHOT_SEGMENTS: usize = 1_000;
 pub struct Bucket {
     reader: Reader,
     head_reads: Hedger,
+    small_reads: Hedger,
     head_writes: Hedger,
-    read_timeout: Duration,
+    pub read_timeout: Duration,
     /// A head of a later one is refused.
     pub latest_format: u16,
 }
@@ -45,10 +46,27 @@ pub enum Swap {
     Lost,
 }
 
-enum HeadRead {
+/// The first bytes of the head.
+pub struct Glance {
+    /// `None` before format 7, or if they are damaged.
+    pub label: Option<Label>,
+    pub etag: String,
+}
+
+enum HeadRead<T> {
     Absent,
     Unchanged,
-    Found(Box<StoredHead>),
+    Found(T),
+}
+
+impl<T> HeadRead<T> {
+    fn if_changed(self) -> Result<Option<T>, CatalogError> {
+        match self {
+            Self::Found(found) => Ok(Some(found)),
+            Self::Unchanged => Ok(None),
+            Self::Absent => Err(codec::corrupt(format!("{HEAD} has been deleted"))),
+        }
+    }
 }
 
 fn unavailable(cause: impl ToString) -> CatalogError {
@@ -74,10 +92,11 @@ fn address_on(card: &Path) -> Option<NodeAddress> {
 
 impl Bucket {
     pub fn new(store: Store, read_timeout: Duration) -> Self {
-        let (head_reads, head_writes) = Default::default();
+        let (head_reads, small_reads, head_writes) = Default::default();
         Self {
             reader: Reader::from(store).with_priority(Priority::Vital),
             head_reads,
+            small_reads,
             head_writes,
             read_timeout,
             latest_format: crate::latest_format(),
@@ -98,23 +117,39 @@ impl Bucket {
     /// `None` if there is no catalog.
     pub async fn head(&self) -> Result<Option<StoredHead>, CatalogError> {
         Ok(match self.read_head(None).await? {
-            HeadRead::Found(stored) => Some(*stored),
+            HeadRead::Found(stored) => Some(stored),
             HeadRead::Absent | HeadRead::Unchanged => None,
         })
     }
 
     /// `None` if the head still has this tag.
     pub async fn head_unless(&self, etag: &str) -> Result<Option<StoredHead>, CatalogError> {
-        match self.read_head(Some(etag)).await? {
-            HeadRead::Found(stored) => Ok(Some(*stored)),
-            HeadRead::Unchanged => Ok(None),
-            HeadRead::Absent => Err(codec::corrupt(format!("{HEAD} has been deleted"))),
-        }
+        self.read_head(Some(etag)).await?.if_changed()
     }
 
-    async fn read_head(&self, unless: Option<&str>) -> Result<HeadRead, CatalogError> {
+    /// `None` if the head still has this tag.
+    pub async fn glance_unless(&self, etag: &str) -> Result<Option<Glance>, CatalogError> {
+        let start = || self.fetch_head(Some(etag), Some(0..codec::LABELLED_BYTES));
+        let read = self.persist(&self.small_reads, start).await?.if_changed()?;
+        Ok(read.map(|(start, etag)| Glance { label: codec::label_of(&start), etag }))
+    }
+
+    async fn read_head(&self, unless: Option<&str>) -> Result<HeadRead<StoredHead>, CatalogError> {
+        Ok(match self.persist(&self.head_reads, || self.fetch_head(unless, None)).await? {
+            HeadRead::Found((body, etag)) => {
+                HeadRead::Found(StoredHead { head: codec::decode_grown(&codec::unpack(&body)?)?, etag })
+            }
+            HeadRead::Absent => HeadRead::Absent,
+            HeadRead::Unchanged => HeadRead::Unchanged,
+        })
+    }
+
+    async fn persist<T, F>(&self, hedger: &Hedger, read: impl Fn() -> F + Sync) -> Result<T, CatalogError>
+    where
+        F: Future<Output = Result<T, CatalogError>> + Send,
+    {
         let mut last_error = unavailable("the store does not answer");
-        let hedged = || self.head_reads.run(0, move |_| self.read_head_once(unless));
+        let hedged = || hedger.run(0, |_| read());
         let tries = Retry::FOR_EVER.run(hedged, |error| {
             last_error = error.clone();
             may_pass(error)
@@ -122,9 +157,15 @@ impl Bucket {
         timeout(self.read_timeout, tries).await.unwrap_or(Err(last_error))
     }
 
-    async fn read_head_once(&self, unless: Option<&str>) -> Result<HeadRead, CatalogError> {
+    /// Its bytes and its tag.
+    async fn fetch_head(
+        &self,
+        unless: Option<&str>,
+        range: Option<Range<u64>>,
+    ) -> Result<HeadRead<(Bytes, String)>, CatalogError> {
         let options = GetOptions {
             if_none_match: unless.map(str::to_owned),
+            range: range.clone().map(Into::into),
             extensions: sent_once(),
             ..Default::default()
         };
@@ -134,19 +175,19 @@ impl Bucket {
             Err(Error::NotFound { .. }) => return Ok(HeadRead::Absent),
             Err(error) => return Err(unavailable(error)),
         };
-        let size = reply.meta.size;
+        let size = range.map_or(reply.meta.size, |range| range.end.min(reply.meta.size));
         let etag = reply.meta.e_tag.clone().ok_or_else(|| unavailable("the store gives no ETag"))?;
         let body = reply.bytes().await.map_err(unavailable)?;
         if body.is_empty() || body.len() as u64 != size {
             return Err(unavailable("the store's reply was cut short"));
         }
-        Ok(HeadRead::Found(Box::new(StoredHead { head: codec::decode_grown(&codec::unpack(&body)?)?, etag })))
+        Ok(HeadRead::Found((body, etag)))
     }
 
     /// Replaces the head that has the tag `replaces`, or creates the first. It tries until it knows the
     /// outcome. Sending twice is safe: every head is unique, so a tag never comes back.
     pub async fn swap_head(&self, replaces: Option<&str>, head: &Head) -> Result<Swap, CatalogError> {
-        let sealed = codec::seal(head);
+        let sealed = head.sealed();
         let attempt = |_| self.swap_head_once(replaces, head, sealed.clone());
         let judge = |error: &CatalogError| {
             tracing::debug!(%error, "cannot write the catalog");
@@ -171,7 +212,7 @@ impl Bucket {
         // No reply says what happened: a receipt may be a gateway's, and a failed precondition may have been caused
         // by our own earlier attempt.
         match self.read_head(replaces).await? {
-            HeadRead::Found(stored) if stored.head.nonce == head.nonce => Ok(Swap::Won(stored)),
+            HeadRead::Found(stored) if stored.head.nonce == head.nonce => Ok(Swap::Won(stored.into())),
             HeadRead::Found(_) => Ok(Swap::Lost),
             HeadRead::Absent if replaces.is_some() => Ok(Swap::Lost),
             HeadRead::Absent | HeadRead::Unchanged => Err(failure),
@@ -311,7 +352,7 @@ impl Bucket {
                 .get_opts(&path, GetOptions { head: true, extensions: sent_once(), ..Default::default() })
         };
         let is_missing = |error: &Error| matches!(error, Error::NotFound { .. });
-        let tries = Retry::BRIEFLY.run(|| self.head_reads.run(0, look), |error| (!is_missing(error)).into());
+        let tries = Retry::BRIEFLY.run(|| self.small_reads.run(0, look), |error| (!is_missing(error)).into());
         matches!(timeout(LOOK_LIMIT, tries).await, Ok(Err(error)) if is_missing(&error))
     }
 

@@ -6,7 +6,7 @@ use spoor_model::{Environment, Seq, Timestamp};
 use spoor_net::NodeAddress;
 
 use crate::state::{Commit, State, adopt_reading};
-use crate::{CatalogError, codec};
+use crate::{CatalogError, SEVENTH, codec};
 
 /// A node that sleeps through more changes of leader than this can no longer tell a fork.
 const TERMS_KEPT: usize = 32;
@@ -22,7 +22,7 @@ pub struct Head {
     pub leadership: Leadership,
     pub layout: Layout,
     pub seq: Seq,
-    /// `tail` holds the commits after this one. Some may be in `layout` too.
+    /// `tail` holds the commits after this one. Some may be in `layout` too, but from format 7 on only in memory.
     pub tail_after: Seq,
     pub tail: Vec<Group>,
     /// The last leaders' terms, oldest first. Heads before format 3 have none.
@@ -39,11 +39,24 @@ pub struct Term {
 }
 
 /// A version of the head, told apart from those of other catalogs and other histories.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
     identity: u64,
     write: u64,
     term: Option<Term>,
+}
+
+/// What a stored head begins with, from format 7 on. No other head has it, not even one that was never stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    mark: Mark,
+    nonce: u64,
+}
+
+impl Label {
+    pub fn write(&self) -> u64 {
+        self.mark.write
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +159,32 @@ impl Head {
         Mark { identity: self.identity, write: self.write, term: self.terms.last().copied() }
     }
 
+    pub fn label(&self) -> Label {
+        Label { mark: self.mark(), nonce: self.nonce }
+    }
+
+    /// Whether the labelled head is this, or led to it.
+    pub fn has_reached(&self, label: Label) -> bool {
+        (self.write > label.write() || self.nonce == label.nonce) && self.shares_history_with(label.mark)
+    }
+
+    pub fn as_stored(&self) -> Self {
+        let tail_after = if self.format < SEVENTH { self.tail_after } else { self.layout.seq() };
+        Self { tail_after, ..self.without_commits_through(tail_after) }
+    }
+
+    pub fn sealed(&self) -> Bytes {
+        match self.format {
+            ..SEVENTH => codec::seal(self),
+            SEVENTH.. => codec::seal_labelled(&self.label(), &self.as_stored()),
+        }
+    }
+
+    /// For a node that has those already.
+    pub fn without_commits_through(&self, seq: Seq) -> Self {
+        Self { tail: self.groups_after(seq).to_vec(), ..self.clone() }
+    }
+
     /// Whether the marked head is one before this, this, or a later one of the same term. One from before the terms
     /// that are kept may be of any history.
     pub fn shares_history_with(&self, mark: Mark) -> bool {
@@ -154,8 +193,7 @@ impl Head {
     }
 
     pub fn descends_from(&self, earlier: &Self) -> bool {
-        let follows = self.write > earlier.write || self.nonce == earlier.nonce;
-        follows && self.shares_history_with(earlier.mark())
+        self.has_reached(earlier.label())
     }
 
     pub fn groups_after(&self, seq: Seq) -> &[Group] {
@@ -184,6 +222,10 @@ impl Name {
     pub fn new(environment: &Environment, epoch: u64) -> Self {
         Self { epoch, random: environment.random() }
     }
+}
+
+pub fn size(groups: &[Group]) -> usize {
+    groups.iter().map(|group| group.sealed.len()).sum()
 }
 
 impl Group {

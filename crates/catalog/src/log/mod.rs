@@ -3,8 +3,8 @@
 mod bucket;
 mod head;
 
-pub use bucket::{Bucket, Swap};
+pub use bucket::{Bucket, Glance, Swap};
 pub use head::{
-    CheckpointRef, ChunkRef, Extent, Group, Head, Layout, LeaderInfo, Leadership, Mark, Name, RunRef,
-    StoredHead,
+    CheckpointRef, ChunkRef, Extent, Group, Head, Label, Layout, LeaderInfo, Leadership, Mark, Name, RunRef,
+    StoredHead, size,
 };

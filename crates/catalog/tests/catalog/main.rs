@@ -9,6 +9,7 @@ mod format;
 mod half_broken;
 mod histories;
 mod large;
+mod narrow_link;
 mod proviso;
 mod storage;
 mod succession;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::{ObjectMeta, ObjectStoreExt};
-use spoor_catalog::{Amend, Catalog, CatalogError, Command, RegisterUpdate, export, import};
+use spoor_catalog::{Amend, Catalog, CatalogError, Command, RegisterUpdate, SIXTH, export, import};
 use spoor_model::{Environment, SegmentMeta, SystemClock};
 use spoor_store::testing::Faults;
 
@@ -188,10 +188,12 @@ async fn racing_nodes_on_a_directory_lose_no_update() {
 
 /// Reads of the head compete with its writes, and the slower those are, the larger it grows.
 #[tokio::test(start_paused = true)]
-async fn a_large_head_is_read_once_at_a_time_and_a_small_one_more_often() {
+async fn in_format_6_a_large_head_is_read_once_at_a_time_and_a_small_one_more_often() {
     let mut reads = Vec::new();
     for bytes in [100, 300_000] {
-        let nodes = Cluster::new().start_all(2).await;
+        let mut cluster = Cluster::new();
+        cluster.config.latest_format = SIXTH;
+        let nodes = cluster.start_all(2).await;
         let random = Environment::seeded(1, Arc::new(SystemClock));
         let layout = (0..bytes).map(|_| random.random() as u8).collect();
         let segments = vec![SegmentMeta { layout, ..segment(1) }];
@@ -214,4 +216,41 @@ async fn a_large_head_is_read_once_at_a_time_and_a_small_one_more_often() {
         reads.push(nodes[1].store.gets() - before);
     }
     assert!(3 * reads[1] < reads[0], "{reads:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_draft_that_was_never_stored_is_in_no_snapshot() {
+    let cluster = Cluster::new();
+    let nodes = cluster.start_all(4).await;
+    nodes[0].store.set_faults(Faults { swallows_writes: true, ..Faults::s3() });
+    let leader = nodes[0].clone();
+    tokio::spawn(async move { leader.commit(add_source("lost")).await });
+    seconds(0.5).await;
+    cluster.kill(&nodes[0]);
+    // It keeps the draft, and learns of the next leader's first head, which has the same number, only from the store.
+    cluster.network.isolate(&nodes[3].me().address);
+    for _ in 0..200 {
+        assert_eq!(nodes[3].confirmed().await.unwrap().source_count(), 1);
+    }
+    assert!(nodes[3].leader().is_some_and(|leader| leader != nodes[0].me().address));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_too_large_for_the_head_does_not_keep_purged_ones_alive() {
+    let cluster = Cluster::new();
+    let node = cluster.start_all(1).await.remove(0);
+    let random = Environment::seeded(1, Arc::new(SystemClock));
+    let noise = |bytes| Vec::from_iter((0..bytes).map(|_| random.random() as u8));
+    let transact = |registers| node.commit(Command::Transact { registers, alerts: Vec::new() });
+    let secret = noise(5_000);
+    let set = transact(vec![RegisterUpdate::set("secret", None, secret.clone())]).await.unwrap();
+    let purge = RegisterUpdate::set(RegisterUpdate::PURGE, None, Vec::new());
+    transact(vec![RegisterUpdate::set("secret", Some(set.seq), Vec::new()), purge]).await.unwrap();
+    transact(vec![RegisterUpdate::set("large", None, noise(200_000))]).await.unwrap();
+    seconds(10.0).await;
+    for object in objects(&cluster).await {
+        let bytes = cluster.bucket.get(&object.location).await.unwrap().bytes().await.unwrap();
+        assert!(!bytes.windows(32).any(|it| *it == secret[2_000..2_032]), "{}", object.location);
+    }
+    assert_eq!(cluster.start("fresh").await.latest(), node.latest());
 }

@@ -7,22 +7,25 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use spoor_model::Seq;
-use spoor_store::Path;
+use spoor_store::{Again, Path, Retry};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::cluster::Node;
-use crate::log::{CheckpointRef, ChunkRef, Group, Head, Layout, Name, RunRef};
+use crate::log::{CheckpointRef, ChunkRef, Group, Head, Layout, Name, RunRef, size};
 use crate::replica::{Replica, View};
 use crate::runs::{RunWriter, choose_compaction, compact};
-use crate::{CatalogError, Config, RegisterUpdate, Snapshot, codec};
+use crate::{CatalogError, Config, RegisterUpdate, SEVENTH, Snapshot, codec};
 
 const COMPACTIONS_AT_ONCE: usize = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
-/// The newest groups stay in the head although a chunk has them, so that one read of it serves a
-/// replica that is a few writes behind.
-const SPARE_GROUPS: usize = 6;
+/// The newest groups stay in the tail although a chunk has them, so that the feed serves a replica that is behind.
+/// This is about three seconds of writes.
+const SPARE_GROUPS: usize = 32;
+/// Those are stored in the head too.
+const SPARE_GROUPS_BEFORE_FORMAT_7: usize = 6;
 const DELETIONS_PER_CONFIRMATION: usize = 1_000;
+/// No stored head holds more commits than would fill so many chunks.
 const TAIL_CHUNKS_MAX: usize = 8;
 /// A large snapshot is worth writing less often, but the head must not list chunks without end.
 const CHECKPOINT_DELAY_MAX: usize = 4;
@@ -70,7 +73,7 @@ impl Housekeeping {
             let (name, product) = ended.ok()?;
             self.jobs.remove(&name);
             match product {
-                Some(Product::Chunk(chunk)) => layout.chunks.push(chunk),
+                Some(Product::Chunk(chunk)) if chunk.last > layout.seq() => layout.chunks.push(chunk),
                 Some(Product::Checkpoint(checkpoint, run)) => {
                     layout.checkpoint = Some(checkpoint);
                     layout.runs.extend(run);
@@ -81,7 +84,7 @@ impl Housekeeping {
                     }
                 }
                 Some(Product::Listing(unnamed)) => self.condemned = unnamed,
-                None => {}
+                Some(Product::Chunk(_)) | None => {}
             }
         }
         let checkpointed = layout.checkpoint_seq();
@@ -89,12 +92,41 @@ impl Housekeeping {
         Some(layout).filter(|layout| layout != current)
     }
 
+    fn tail_bytes_max(&self) -> usize {
+        self.node.config.chunk_bytes * TAIL_CHUNKS_MAX
+    }
+
+    pub fn is_overfull(&self, head: &Head) -> bool {
+        head.format >= SEVENTH && size(head.groups_after(head.layout.seq())) > self.tail_bytes_max()
+    }
+
+    /// Stores the commits that only the tail has, before the head is written. It tries until it has.
+    pub async fn spill(&self, head: &mut Head, purge_through: Seq) -> Result<(), CatalogError> {
+        let unstored = head.groups_after(head.layout.seq());
+        // A chunk with later commits would outlive the purge's checkpoint.
+        let purged = unstored.partition_point(|group| group.last < purge_through)
+            + usize::from(head.layout.seq() < purge_through);
+        let parts = <[_; 2]>::from(unstored.split_at(purged));
+        let write = async |groups: &[Group], last| {
+            let name = Name::new(&self.node.environment, self.epoch);
+            Retry::FOR_EVER.run(|| write_chunk(&self.node, name, groups, last), |_| Again::Yes).await
+        };
+        let writes =
+            Vec::from_iter(parts.into_iter().filter_map(|part| Some(write(part, part.last()?.last))));
+        let chunks = futures::future::try_join_all(writes).await?;
+        head.layout.chunks.extend(chunks);
+        Ok(())
+    }
+
     pub fn trim_tail(&self, head: &mut Head, purge_through: Seq) {
-        let mut bytes = size(&head.tail);
-        let (stored, limit) = (head.layout.seq(), self.node.config.chunk_bytes * TAIL_CHUNKS_MAX);
+        let (mut bytes, stored) = (size(&head.tail), head.layout.seq());
+        let (spare, limit) = match head.format {
+            ..SEVENTH => (SPARE_GROUPS_BEFORE_FORMAT_7, self.tail_bytes_max()),
+            SEVENTH.. => (SPARE_GROUPS, self.tail_bytes_max() * SPARE_GROUPS),
+        };
         while let Some(last) = head.tail.first().map(|oldest| oldest.last)
             && last <= stored
-            && (head.tail.len() > SPARE_GROUPS || bytes > limit || head.tail_after < purge_through)
+            && (head.tail.len() > spare || bytes > limit || head.tail_after < purge_through)
         {
             let oldest = head.tail.remove(0);
             bytes -= oldest.sealed.len();
@@ -116,7 +148,9 @@ impl Housekeeping {
             && !self.is_running(|job| matches!(job, Job::Chunk))
         {
             let (groups, last) = (unstored.to_vec(), view.head.seq);
-            self.start(Job::Chunk, |node, name| write_chunk(node, name, groups, last));
+            self.start(Job::Chunk, |node, name| async move {
+                write_chunk(&node, name, &groups, last).await.map(Product::Chunk)
+            });
         }
         if (purging || checkpoint_is_due(layout, &node.config))
             && !self.is_running(|job| matches!(job, Job::Checkpoint(_)))
@@ -192,10 +226,6 @@ pub fn purge_through(snapshot: &Snapshot) -> Seq {
     snapshot.register(RegisterUpdate::PURGE).map_or(0, |register| register.version)
 }
 
-fn size(groups: &[Group]) -> usize {
-    groups.iter().map(|group| group.sealed.len()).sum()
-}
-
 fn checkpoint_is_due(layout: &Layout, config: &Config) -> bool {
     let logged: u64 = layout.chunks.iter().map(|chunk| chunk.bytes).sum();
     let enough = (config.chunks_per_checkpoint * config.chunk_bytes) as u64;
@@ -203,16 +233,11 @@ fn checkpoint_is_due(layout: &Layout, config: &Config) -> bool {
         || layout.chunks.len() >= config.chunks_per_checkpoint * CHECKPOINT_DELAY_MAX
 }
 
-async fn write_chunk(
-    node: Arc<Node>,
-    name: Name,
-    groups: Vec<Group>,
-    last: Seq,
-) -> Result<Product, CatalogError> {
+async fn write_chunk(node: &Node, name: Name, groups: &[Group], last: Seq) -> Result<ChunkRef, CatalogError> {
     let sealed = codec::seal(&groups);
     let chunk = ChunkRef { name, last, bytes: sealed.len() as u64 };
     node.replica.bucket.put(name, 0, sealed).await?;
-    Ok(Product::Chunk(chunk))
+    Ok(chunk)
 }
 
 async fn write_checkpoint(

@@ -12,14 +12,14 @@ use super::housekeeping::{Housekeeping, purge_through};
 use crate::CatalogError;
 use crate::cluster::Node;
 use crate::cluster::leader::{Answer, Leader, Proposal, Reply};
-use crate::log::{Group, Head, Leadership, Swap};
+use crate::log::{Group, Head, Leadership, StoredHead, Swap};
 use crate::replica::View;
 use crate::state::{Commit, Decision, Verdict, adopt_reading, decide};
 
 const TICK: Duration = Duration::from_millis(100);
 /// How often an idle leader shows in the bucket that it is alive, or a lone one checks that it leads.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
-/// Bounds the head, and the time that one turn takes.
+/// Bounds the time that one turn takes.
 const CHANGES_PER_WRITE_MAX: usize = 8_192;
 const STALLED_REQUEST_PROBE: Duration = Duration::from_millis(400);
 const PROBES_IN_FLIGHT: usize = 8;
@@ -103,10 +103,9 @@ impl Sequencer<'_> {
             head.layout = layout.unwrap_or(head.layout);
             head.seq += commits.len() as u64;
             head.tail.extend(Group::of(&commits));
-            self.housekeeping.trim_tail(&mut head, purge_through(&view.state.snapshot));
-            let swap = self.node.replica.bucket.swap_head(Some(&view.etag), &head);
-            let Swap::Won(stored) = self.wait_for_store(swap).await? else { return Ok(false) };
-            self.node.replica.absorb(*stored).await?;
+            if !self.wait_for_store(self.write(&view, head)).await? {
+                return Ok(false);
+            }
             if format > view.head.format {
                 tracing::info!(format, "every node knows a later format, which is now in force");
             }
@@ -130,6 +129,20 @@ impl Sequencer<'_> {
             self.housekeeping.start_work(&view);
         }
         Ok(leading)
+    }
+
+    /// Whether the head has replaced that of `view`.
+    async fn write(&self, view: &View, mut head: Head) -> Result<bool, CatalogError> {
+        let (replica, purge_through) = (&self.node.replica, purge_through(&view.state.snapshot));
+        if self.housekeeping.is_overfull(&head) {
+            self.housekeeping.spill(&mut head, purge_through).await?;
+        }
+        self.housekeeping.trim_tail(&mut head, purge_through);
+        replica.drafts.send_replace(Some(Arc::new(head.without_commits_through(view.head.seq))));
+        let Swap::Won(stored) = replica.bucket.swap_head(Some(&view.etag), &head).await? else {
+            return Ok(false);
+        };
+        replica.absorb(StoredHead { head, etag: stored.etag }).await.map(|()| true)
     }
 
     fn decide_waiting(
