@@ -29,7 +29,7 @@ const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 enum FeedItem {
-    Stored(StoredHead),
+    Stored(Box<StoredHead>),
     /// The successor of the last head sent, while the leader writes it.
     Draft(Arc<Head>),
     /// The last draft is stored, under this tag.
@@ -56,7 +56,9 @@ impl Feed {
                 return Some(if self.draft_sent == Some(view.head.label()) {
                     FeedItem::DraftStored(etag)
                 } else {
-                    FeedItem::Stored(StoredHead { head: view.head.without_commits_through(known), etag })
+                    FeedItem::Stored(
+                        StoredHead { head: view.head.without_commits_through(known), etag }.into(),
+                    )
                 });
             }
             let draft = self.drafts.as_mut().and_then(|drafts| drafts.borrow_and_update().clone());
@@ -84,7 +86,7 @@ pub fn offer(node: &Arc<Node>, services: &Services) {
     let (drafts, with_drafts) = (node.replica.drafts.subscribe(), items.clone());
     services
         .register(SERVICE_WITH_DRAFTS, serve_stream(move |known| with_drafts(known, Some(drafts.clone()))));
-    let stored = async |item| if let FeedItem::Stored(head) = item { Some(head) } else { None };
+    let stored = async |item| if let FeedItem::Stored(head) = item { Some(*head) } else { None };
     services.register(SERVICE, serve_stream(move |known| items(known, None).filter_map(stored)));
 }
 
@@ -159,14 +161,14 @@ async fn listen(node: &Node, parent: Option<&NodeAddress>) {
     let mut items = if with_drafts {
         call_stream(&*node.transport, parent, SERVICE_WITH_DRAFTS, &known)
     } else {
-        subscribe(node, parent).map_ok(FeedItem::Stored).boxed()
+        subscribe(node, parent).map_ok(|stored| FeedItem::Stored(stored.into())).boxed()
     };
     loop {
         // A leader that was only slow has the most to tell, so the next feed begins at once.
         let Ok(next) = timeout(SILENCE_LIMIT, items.next()).await else { return };
         let Some(Ok(item)) = next else { break };
         let stored = match (item, &draft) {
-            (FeedItem::Stored(stored), _) => stored,
+            (FeedItem::Stored(stored), _) => *stored,
             (FeedItem::Draft(head), _) => {
                 draft = Some(head);
                 replica.drafts.send_replace(draft.clone());
