@@ -42,12 +42,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let summary = read_file(&stored[..], file, &Default::default(), Default::default(), |block| {
             let mut range = TimeRange::EMPTY;
             builder.start_block(block);
-            for raw in block.records() {
-                let record = parser.parse(block, raw);
-                range = range.hull(TimeRange::at(record.time()));
-                builder.add_record(&record);
-                detector.detect(&record, |found| (raw.number, &found.rule.id).hash(&mut checksum));
-            }
+            parser.each_run(block, block.records(), |run, _| {
+                let run = run.iter().map(|(_, record)| record);
+                range = run.clone().map(|it| TimeRange::at(it.time())).fold(range, TimeRange::hull);
+                builder.add_records(run.clone());
+                for record in run {
+                    detector.detect(record, |found| (record.number(), &found.rule.id).hash(&mut checksum));
+                }
+            });
             builder.end_block(block.info(range), block.sidecar());
             ControlFlow::Continue(())
         })?;

@@ -6,6 +6,7 @@ pub(crate) mod field_set;
 mod lookup;
 pub(crate) mod nodes;
 pub(crate) mod ports;
+mod runs;
 pub(crate) mod schemas;
 pub(crate) mod spaced_bytes;
 mod variants;
@@ -35,6 +36,8 @@ pub struct Parser {
     schemas: RefCell<Schemas>,
     schema: OnceCell<Option<SchemaId>>,
     pub(crate) time: OnceCell<time::found::Dating>,
+    /// One for each record of a [run](runs).
+    of_run: Vec<Parser>,
 }
 
 impl Parser {
@@ -333,11 +336,10 @@ impl<'a> Record<'a> {
     /// None if it has very many nodes.
     #[inline]
     pub fn schema(&self) -> Option<SchemaId> {
-        *self.parser.schema.get_or_init(|| self.find_schema())
+        *self.parser.schema.get_or_init(|| self.find_schema(&mut self.parser.schemas.borrow_mut()))
     }
 
-    fn find_schema(&self) -> Option<SchemaId> {
-        let mut schemas = self.parser.schemas.borrow_mut();
+    fn find_schema(&self, schemas: &mut Schemas) -> Option<SchemaId> {
         if let Some(header) = self.context.layout.header() {
             schemas.enter_table(*self.block?.identity.get_or_init(unique_number), &header.columns);
         }
@@ -427,11 +429,21 @@ impl<'a> Record<'a> {
     }
 
     fn parse(&self) -> Box<Table> {
+        self.add_readings(self.parse_format())
+    }
+
+    #[inline]
+    fn parse_format(&self) -> Box<Table> {
         let mut table = self.parser.spare.take().unwrap_or_default();
         table.clear();
         table.wants_readings = self.wants_readings;
         table.declared.set(self.context.shape.wrapper.as_deref());
         formats::parse(self.context, self.raw, self.envelope, &mut table, &self.parser.inner_line);
+        table
+    }
+
+    #[inline]
+    fn add_readings(&self, mut table: Box<Table>) -> Box<Table> {
         let columns = self.context.layout.header().map(|header| &header.columns[..]);
         decode::add_readings(self.raw, columns, &mut table, |table| {
             self.envelope.inspect(|envelope| envelope.add_to(self.raw, table));

@@ -138,13 +138,30 @@ impl Builder {
     }
 
     pub fn add_record(&mut self, record: &Record<'_>) {
+        self.add_records(std::iter::once(record));
+    }
+
+    /// Quicker than one by one, since each step's code is fetched once for all.
+    pub fn add_records<'a>(&mut self, records: impl Iterator<Item = &'a Record<'a>> + Clone) {
+        for record in records.clone() {
+            self.add_text(record);
+        }
+        for record in records {
+            self.add_fields(record);
+        }
+    }
+
+    fn add_text(&mut self, record: &Record<'_>) {
         while self.section_starts.pop_if(|start| *start <= record.number()).is_some() {
             self.end_section();
         }
         let text = record.text();
         self.addresses.add(text, record.time(), Sections::only(self.section), &mut self.terms.terms);
         self.chunker.add(text, &mut self.terms);
-        let (numbers, terms) = (&mut self.numbers, &mut self.terms.terms);
+    }
+
+    fn add_fields(&mut self, record: &Record<'_>) {
+        let (numbers, terms, text) = (&mut self.numbers, &mut self.terms.terms, record.text());
         self.values.add(
             record,
             #[inline(always)]

@@ -5,8 +5,18 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::FileEntry;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::Print;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordSum(u64);
+
+impl From<Print> for RecordSum {
+    /// Of the one record, which is then not hashed twice.
+    #[inline]
+    fn from(print: Print) -> Self {
+        Self(print.hash)
+    }
+}
 
 impl RecordSum {
     #[inline]

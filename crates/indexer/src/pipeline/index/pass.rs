@@ -69,104 +69,114 @@ impl Pass {
         builder.start_block(block);
         let as_before = past.older_reading.map(|version| block.as_read_by(version));
         let pieces = if past.recorded.is_empty() { Vec::new() } else { block.pieces() };
-        for raw in block.records() {
-            // Slow rules can take minutes over a block, which is no hang.
-            is_alive();
-            if item.left_out.binary_search(&raw.number).is_ok() {
-                findings.bytes_left_out += raw.bytes.len() as u64 + 1;
-                continue;
+        let is_left_out = |raw: &RawRecord<'_>| item.left_out.binary_search(&raw.number).is_ok();
+        if !item.left_out.is_empty() {
+            findings.bytes_left_out =
+                block.records().filter(is_left_out).map(|raw| raw.bytes.len() as u64 + 1).sum();
+        }
+        parser.each_run(block, block.records().filter(|raw| !is_left_out(raw)), |run, parser| {
+            let (first, added_before) = (times.len(), added.len());
+            for (raw, record) in run {
+                let (time, end) = (record.time(), offset + raw.range().end as u64);
+                findings.doubts.note(record);
+                seen.note(record);
+                if record.lacks_zone() {
+                    findings.unzoned = findings.unzoned.hull(TimeRange::at(time));
+                }
+                if record.expires_with_its_file() {
+                    lasting.push(times.len() as u32);
+                } else {
+                    findings.expiring = findings.expiring.hull(TimeRange::at(time));
+                }
+                if record.is_aside() {
+                    findings.asides += 1;
+                } else if past.notes_cut {
+                    let cut = cut_of(record.format(), end, raw.bytes.len());
+                    findings.cut = findings.cut.wrapping_add(cut);
+                    findings.old_cut =
+                        findings.old_cut.wrapping_add(if end <= past.old_bytes { cut } else { 0 });
+                }
+                let print = needs_prints.then(|| Print::of(record, raw.bytes));
+                if !record.is_aside() && !item.needs_copy {
+                    findings.sum =
+                        findings.sum.plus(print.map_or_else(|| RecordSum::of(raw.bytes), RecordSum::from));
+                }
+                if record.has_own_time() {
+                    findings.stated = findings.stated.hull(TimeRange::at(time));
+                }
+                // A record that may be a stray waits until the times of all are known. A row that is kept has none.
+                if added.is_empty()
+                    || item.is_read_as_indexed()
+                    || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
+                {
+                    range = range.hull(TimeRange::at(time));
+                    added.push(times.len() as u32);
+                }
+                times.push(time);
+                prints.extend(print);
             }
-            let end = offset + raw.range().end as u64;
-            let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
-            let is_old = old_part == raw.bytes.len();
-            let earlier = match &mut detector {
-                Some(detector) if old_part > 0 && !is_old => {
+            builder.add_records(added[added_before..].iter().map(|&index| &run[index as usize - first].1));
+            for &(raw, ref record) in run {
+                // Slow rules can take minutes over a block, which is no hang.
+                is_alive();
+                let (time, end) = (record.time(), offset + raw.range().end as u64);
+                let old_part = past.old_part(raw.number, offset + raw.offset as u64, raw.bytes.len());
+                let is_old = old_part == raw.bytes.len();
+                if !is_old && end > past.historical_bytes {
+                    findings.arrived.add(TimeRange::at(time));
+                }
+                let Some(detector) = detector.as_mut() else { continue };
+                let mut earlier = Vec::new();
+                if old_part > 0 && !is_old {
                     let beginning = RawRecord { bytes: &raw.bytes[..old_part], ..raw };
                     findings.begun_cut =
                         cut_of(parser.parse(block, beginning).format(), past.old_bytes, old_part);
-                    matches_of(beginning, block, parser, detector)
+                    earlier = matches_of(beginning, block, parser, detector);
                 }
-                _ => Vec::new(),
-            };
-            let matched_before = as_before.as_ref().zip(detector.as_mut()).map(|(block, detector)| {
-                let mut rules = Vec::new();
-                detector
-                    .detect(&parser.parse(&block.as_block(), raw), |it| rules.push(rule_hash(&it.rule.id)));
-                rules
-            });
-            let record = parser.parse(block, raw);
-            let time = record.time();
-            findings.doubts.note(&record);
-            seen.note(&record);
-            if record.lacks_zone() {
-                findings.unzoned = findings.unzoned.hull(TimeRange::at(time));
-            }
-            if record.expires_with_its_file() {
-                lasting.push(times.len() as u32);
-            } else {
-                findings.expiring = findings.expiring.hull(TimeRange::at(time));
-            }
-            if record.is_aside() {
-                findings.asides += 1;
-            } else if past.notes_cut {
-                let cut = cut_of(record.format(), end, raw.bytes.len());
-                findings.cut = findings.cut.wrapping_add(cut);
-                findings.old_cut = findings.old_cut.wrapping_add(if end <= past.old_bytes { cut } else { 0 });
-            }
-            if !record.is_aside() && !item.needs_copy {
-                findings.sum = findings.sum.plus(RecordSum::of(raw.bytes));
-            }
-            let is_dated = record.has_own_time();
-            if is_dated {
-                findings.stated = findings.stated.hull(TimeRange::at(time));
-            }
-            // A record that may be a stray waits until the times of all are known. A row that is kept has none.
-            if added.is_empty()
-                || item.is_read_as_indexed()
-                || (range.from.minus(strays::GAP)..range.to.plus(strays::GAP)).contains(&time)
-            {
-                range = range.hull(TimeRange::at(time));
-                added.push(times.len() as u32);
-                builder.add_record(&record);
-            }
-            times.push(time);
-            prints.extend(needs_prints.then(|| Print::of(&record, raw.bytes)));
-            if !is_old && end > past.historical_bytes {
-                findings.arrived.add(TimeRange::at(time));
-            }
-            let is_judged = !is_old || past.reviews(|| cut_of(record.format(), end, raw.bytes.len()));
-            let Some(detector) = detector.as_mut().filter(|_| is_judged) else { continue };
-            let line = Line {
-                number: raw.number,
-                text: raw.bytes,
-                is_old,
-                time: is_dated.then_some(time),
-                matched_before,
-            };
-            detector.detect(&record, |matched| {
-                let rule = &matched.rule.id;
-                if also_in.iter().any(|other| rules.get(rule).is_some_and(|rule| rule.reads(other))) {
-                    return;
+                let matched_before = as_before.as_ref().map(|block| {
+                    let mut rules = Vec::new();
+                    detector.detect(&parser.parse(&block.as_block(), raw), |it| {
+                        rules.push(rule_hash(&it.rule.id))
+                    });
+                    rules
+                });
+                if is_old && !past.reviews(|| cut_of(record.format(), end, raw.bytes.len())) {
+                    continue;
                 }
-                findings.matched.insert(rule_hash(rule));
-                let note = |claim| findings.claim(claim, raw, &record);
-                let Some(mut matched) = past.sift(matched, &line, note) else { return };
-                // An earlier release took each piece for a record.
-                let own = pieces[pieces.partition_point(|it| it.0 < raw.offset)..].iter();
-                let mut own = own.take_while(|it| is_old && it.0 == raw.offset);
-                if own.any(|(_, it)| past.recorded.as_recorded(rule, &String::from_utf8_lossy(it)).is_some())
-                {
-                    matched = Match { alerts: false, tallies: Vec::new(), combination: None, ..matched };
-                }
-                for (_, counted, sighted) in earlier.iter().filter(|(earlier, ..)| earlier == rule) {
-                    matched.alerts = false;
-                    // The writer may have paused inside the value that the line is counted under.
-                    matched.tallies.retain(|tally| !counted.contains(tally));
-                    matched.combination.take_if(|it| Some(&*it) == sighted.as_ref());
-                }
-                alerts.push(matched, item.matched_line(&line, time, past.is_historical(rule, &line, end)));
-            });
-        }
+                let line = Line {
+                    number: raw.number,
+                    text: raw.bytes,
+                    is_old,
+                    time: record.has_own_time().then_some(time),
+                    matched_before,
+                };
+                detector.detect(record, |matched| {
+                    let rule = &matched.rule.id;
+                    if also_in.iter().any(|other| rules.get(rule).is_some_and(|rule| rule.reads(other))) {
+                        return;
+                    }
+                    findings.matched.insert(rule_hash(rule));
+                    let note = |claim| findings.claim(claim, raw, record);
+                    let Some(mut matched) = past.sift(matched, &line, note) else { return };
+                    // An earlier release took each piece for a record.
+                    let own = pieces[pieces.partition_point(|it| it.0 < raw.offset)..].iter();
+                    let mut own = own.take_while(|it| is_old && it.0 == raw.offset);
+                    if own.any(|(_, it)| {
+                        past.recorded.as_recorded(rule, &String::from_utf8_lossy(it)).is_some()
+                    }) {
+                        matched = Match { alerts: false, tallies: Vec::new(), combination: None, ..matched };
+                    }
+                    for (_, counted, sighted) in earlier.iter().filter(|(earlier, ..)| earlier == rule) {
+                        matched.alerts = false;
+                        // The writer may have paused inside the value that the line is counted under.
+                        matched.tallies.retain(|tally| !counted.contains(tally));
+                        matched.combination.take_if(|it| Some(&*it) == sighted.as_ref());
+                    }
+                    alerts
+                        .push(matched, item.matched_line(&line, time, past.is_historical(rule, &line, end)));
+                });
+            }
+        });
         findings.forms = seen.forms;
         if added.len() < times.len() || findings.bytes_left_out > 0 {
             return (self.index_by_time(block, &item.left_out, &lasting), findings);
