@@ -99,13 +99,14 @@ fn around(text: &[u8], first_mark: usize) -> Option<(Mac, Range<usize>)> {
     let mark = text[first_mark];
     let group = text[..first_mark].iter().rev().take(6).take_while(|byte| byte.is_ascii_hexdigit()).count();
     let (start, width) = (first_mark - group, if mark == b':' { 2 } else { group });
-    if !GROUPINGS.contains(&(mark, width)) || (mark, width) == (b'-', 4) && is_in_random_uuid(&text[start..])
-    {
-        return None;
-    }
-    // The middle of every GUID comes here, and its digits follow no pattern that a branch could learn.
-    let (mac, end) =
-        if (mark, width) == (b'-', 4) { read_fours(text, start) } else { read(text, start, mark, width) }?;
+    let (mac, end) = match (mark, width) {
+        (b':', 2) => read_in_full::<2>(text, start, mark).or_else(|| read(text, start, mark, width)),
+        (b'-', 2) => read_in_full::<2>(text, start, mark),
+        (b'-', 4) if is_in_random_uuid(&text[start..]) => None,
+        (b'-' | b'.', 4) => read_in_full::<4>(text, start, mark),
+        (b'-', 6) => read_in_full::<6>(text, start, mark),
+        _ => None,
+    }?;
     (!word_before(text, start) && !word_at(text, end)).then_some((mac, start..end))
 }
 
@@ -120,15 +121,15 @@ fn is_in_random_uuid(from_second_group: &[u8]) -> bool {
     }
 }
 
-/// As [`read`], for groups of four with dashes.
-#[inline]
-fn read_fours(text: &[u8], start: usize) -> Option<(Mac, usize)> {
-    let written @ [_, _, _, _, b'-', _, _, _, _, b'-', ..] = text[start..].first_chunk::<14>()? else {
-        return None;
-    };
-    let digits: [u8; 12] = std::array::from_fn(|at| written[at + at / 4]);
+/// As [`read`], if no group lacks a digit. The middle of every GUID comes here, and its digits follow no pattern that a
+/// branch could learn.
+#[inline(always)]
+fn read_in_full<const WIDTH: usize>(text: &[u8], start: usize, mark: u8) -> Option<(Mac, usize)> {
+    let written = text[start..].get(..12 + 12 / WIDTH - 1)?;
+    let digits: [u8; 12] = std::array::from_fn(|at| written[at + at / WIDTH]);
     let are_hex = digits.iter().fold(true, |all, digit| all & digit.is_ascii_hexdigit());
-    are_hex.then(|| (Mac(digits.map(|digit| digit | 0x20)), start + written.len()))
+    let has_marks = (1..12 / WIDTH).fold(true, |all, group| all & (written[group * (WIDTH + 1) - 1] == mark));
+    (are_hex & has_marks).then(|| (Mac(digits.map(|digit| digit | 0x20)), start + written.len()))
 }
 
 /// Also gives where it ends. With colons, it may lack the leading zero of every group, as BSD writes it.
