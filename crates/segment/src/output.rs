@@ -9,7 +9,7 @@ use spoor_model::{ObjectId, SegmentMeta, SourceId, TimeRange, Trailing};
 
 use crate::Generation;
 use crate::codec::blocks::{BlockWriter, PrintsApart, Stored, Totals};
-use crate::codec::entries::EntryWriter;
+use crate::codec::entries::{Code, EntryWriter};
 use crate::key::{Key, Table};
 use crate::lists::postings::{Coding, ListCodec, Postings};
 use crate::names::Names;
@@ -125,6 +125,17 @@ impl PostingsOutput<'_> {
     pub fn push(&mut self, key: Key, postings: &Postings) {
         self.output.written.files += u64::from(self.table == Table::Owners && FILE_KEYS.contains(&key));
         self.entries.push(key, postings);
+        self.output.packer.pack_if_full(&mut self.entries.table);
+    }
+
+    pub fn code_of(&mut self, posting: &Postings) -> Code {
+        self.entries.code_of(posting)
+    }
+
+    /// Not for the table of owners, whose files are counted.
+    #[inline(always)]
+    pub fn push_code(&mut self, key: Key, code: Code) {
+        self.entries.push_code(key, code);
         self.output.packer.pack_if_full(&mut self.entries.table);
     }
 

@@ -113,14 +113,20 @@ fn invert_terms<B, T: Copy + Into<u64>>(
         })
     };
     let mut postings = Postings::default();
+    let code_of = |number| output.code_of(&Postings { blocks: vec![number], ..Postings::default() });
+    let codes = Vec::from_iter((0..blocks.len() as u32).map(code_of));
     sort_in_pieces(count, words, |sorted| {
         each_place(
             sorted,
             #[inline(always)]
             |term, place, is_last| {
+                let key = (term >> (TERM_BITS - bits)).into();
+                if is_last & postings.blocks.is_empty() {
+                    return output.push_code(key, codes[place]);
+                }
                 postings.blocks.push(place as u32);
                 if is_last {
-                    output.push((term >> (TERM_BITS - bits)).into(), &postings);
+                    output.push(key, &postings);
                     postings.blocks.clear();
                 }
             },
@@ -155,11 +161,23 @@ fn invert_long_terms(blocks: &[IndexedBlock], term_keys: TermKeys, output: &mut 
     };
     let count = blocks.iter().map(|block| block.terms.len() + block.located.len()).sum();
     let mut postings = Postings::default();
+    let code_of = |&(number, sections): &(u32, Sections)| {
+        postings.blocks.push(number);
+        postings.sections.push(sections);
+        let code = output.code_of(&postings);
+        postings.clear();
+        code
+    };
+    let codes = Vec::from_iter(places.iter().map(code_of));
     sort_with_heads::<TAIL_BITS, _>(count, words, |head, sorted| {
         each_place(
             sorted,
             #[inline(always)]
             |term, place, is_last| {
+                let key = (((head as u64) << TERM_BITS | term) >> dropped_bits).into();
+                if is_last & postings.blocks.is_empty() {
+                    return output.push_code(key, codes[place]);
+                }
                 let (number, sections) = places[place];
                 match postings.sections.last_mut() {
                     Some(last) if postings.blocks.last() == Some(&number) => *last |= sections,
@@ -169,7 +187,7 @@ fn invert_long_terms(blocks: &[IndexedBlock], term_keys: TermKeys, output: &mut 
                     }
                 }
                 if is_last {
-                    output.push((((head as u64) << TERM_BITS | term) >> dropped_bits).into(), &postings);
+                    output.push(key, &postings);
                     postings.clear();
                 }
             },

@@ -31,6 +31,13 @@ const FRAME_PAYLOAD_BITS: usize = 10_000;
 const FRAME_HEAP_BYTES: usize = 128 << 10;
 const TOTAL_LINES_RICE_WIDTH: u32 = 8;
 
+/// A list that is coded once for all the keys that have it. Most keys stand in just one place.
+#[derive(Clone, Copy)]
+pub struct Code {
+    bits: u64,
+    width: u32,
+}
+
 /// Takes keys in rising order.
 pub struct EntryWriter {
     pub table: TableWriter,
@@ -62,6 +69,27 @@ impl EntryWriter {
         } else {
             self.push_long_list(key, length, postings);
         }
+        self.end_frame_if_full();
+    }
+
+    /// For a list of one posting, in a table that counts no lines.
+    pub fn code_of(&mut self, posting: &Postings) -> Code {
+        self.scratch.clear();
+        let length = self.codec.write_length(&mut self.scratch, posting);
+        self.codec.write_blocks(&mut self.scratch, length, posting);
+        let width = self.scratch.bits() as u32;
+        Code { bits: BitReader::new(self.scratch.bytes(), 0).take(width), width }
+    }
+
+    #[inline(always)]
+    pub fn push_code(&mut self, key: Key, code: Code) {
+        self.keys.push(key);
+        self.payload.put(code.bits, code.width);
+        self.end_frame_if_full();
+    }
+
+    #[inline(always)]
+    fn end_frame_if_full(&mut self) {
         if self.keys.len() == FRAME_ENTRIES
             || self.payload.bits() >= FRAME_PAYLOAD_BITS
             || self.heap.len() >= FRAME_HEAP_BYTES
