@@ -54,7 +54,7 @@ pub use record::field_set::{FieldSet, Sighted};
 pub use record::nodes::{HeadedText, RecordNodes};
 pub use record::ports::port_length;
 pub use record::schemas::{PerSchema, SchemaId};
-pub use record::spaced_bytes::{HASH_BYTES_MIN, find_spaced_bytes};
+pub use record::spaced_bytes::{HASH_BYTES_MIN, find_spaced_bytes, likely_spaces};
 pub use record::{Parser, Record};
 pub use table::Value;
 pub use table::nodes::Kind;

@@ -32,10 +32,7 @@ pub fn find_spaced_bytes(text: &[u8], mut report: impl FnMut(&[u8], Range<usize>
     let mut done = 0;
     dispatch!(Level::new(), simd => for at in (0..text.len()).step_by(CHUNK) {
         let chunk = Chunk::at(simd, text, at);
-        let spaces = chunk.equal(b' ');
-        // Of a run's fifteen spaces, one chunk has at least eight.
-        let firsts = [1, 2, 4].into_iter().fold(spaces & !(spaces >> 1), |it, steps| it & it >> (steps * STEP));
-        for space in ones(firsts).map(|lane| chunk.start + lane) {
+        for space in ones(likely_spaces(chunk.equal(b' '))).map(|lane| chunk.start + lane) {
             if space >= done && let Some(run) = run_around(text, space) {
                 done = run.end;
                 if run.len() + 1 >= STEP * HASH_BYTES_MIN {
@@ -44,6 +41,12 @@ pub fn find_spaced_bytes(text: &[u8], mut report: impl FnMut(&[u8], Range<usize>
             }
         }
     });
+}
+
+/// Given those of a chunk, some spaces of each run. Of a run's fifteen, one chunk has at least eight.
+#[inline(always)]
+pub fn likely_spaces(spaces: u64) -> u64 {
+    [1, 2, 4].into_iter().fold(spaces & !(spaces >> 1), |it, steps| it & it >> (steps * STEP))
 }
 
 #[cold]

@@ -4,6 +4,7 @@
 //! letters and the colons before them. Its terms follow from it alone, and nine in ten chunks of a log are repeats, so most text costs one comparison of 32 bytes.
 
 use fearless_simd::{Level, dispatch, prelude::*, u64x8};
+use spoor_records::likely_spaces;
 
 use super::emit::Emitter;
 use super::list::List;
@@ -35,7 +36,7 @@ pub struct Chunker {
     long: SeenLong,
     pending: Pending,
     // The rest is scratch space for a batch.
-    masks: Box<[[u64; STRIDES_MAX + 2]; 10]>,
+    masks: Box<[[u64; STRIDES_MAX + 2]; 11]>,
     /// Alternately the start and the end of a chunk.
     edges: List<u16>,
     unseen: List<Span>,
@@ -116,9 +117,9 @@ impl Chunker {
                 emitter.terms.add_names(&[term_of_fractions(false)], Cover::only(self.section));
             }
             self.find_macs_with_colons(emitter);
+            self.find_spaced_hashes(emitter);
             self.admit_chunks(simd);
         });
-        emitter.add_spaced_hashes(&self.text[..self.length], Cover::only(self.section));
         self.length = 0;
         self.emit(pending::BATCH_BYTES, emitter);
     }
@@ -147,7 +148,7 @@ impl Chunker {
         // first, and two after the last.
         let strides = self.length.div_ceil(STRIDE).next_multiple_of(8);
         self.text[self.length..(strides + 2) * STRIDE].fill(0);
-        let [inside, kept, letters, numeric, digits, high_digits, dots, zones, spaces, colons] =
+        let [inside, kept, kept_between, letters, numeric, digits, high_digits, dots, zones, spaces, colons] =
             &mut *self.masks;
         for at in 1..strides + 3 {
             let stride = Stride::at(simd, &self.text[..], (at - 1) * STRIDE);
@@ -172,7 +173,6 @@ impl Chunker {
         }
         let mut fractions = u64x8::splat(simd, 0);
         // A chunk that the end of a stride cuts is whole in a stretch from the middle of one to the middle of the next.
-        let kept_between = spaces;
         kept_between[0] = u64::MAX;
         for (is_between, out) in [(false, &mut *kept), (true, &mut *kept_between)] {
             for at in (1..strides).step_by(8) {
@@ -218,6 +218,14 @@ impl Chunker {
                     Cover::only(self.section),
                 );
             }
+        }
+    }
+
+    #[inline(always)]
+    fn find_spaced_hashes(&self, emitter: &mut Emitter) {
+        let [.., spaces, _] = &*self.masks;
+        if spaces[1..=self.length.div_ceil(STRIDE)].iter().fold(0, |any, &it| any | likely_spaces(it)) != 0 {
+            emitter.add_spaced_hashes(&self.text[..self.length], Cover::only(self.section));
         }
     }
 
