@@ -16,7 +16,7 @@ use super::text::{PADDING, STRIDE, Stride, is_word, normalise};
 use crate::lists::cover::Cover;
 
 /// Text is handled in batches that stay in the nearest caches.
-const BATCH_BYTES: usize = 16 << 10;
+const BATCH_BYTES: usize = 30 << 10;
 /// A text that is longer is cut between chunks, so that positions in a batch fit 16 bits.
 const PIECE_BYTES_MAX: usize = 32 << 10;
 /// The emitter takes up to 80 bytes for each of a text's, so it gets a longer chunk in windows of about this size.
