@@ -67,6 +67,8 @@ impl WorkerCommand {
 impl Launcher for WorkerCommand {
     fn launch(&self, lane: Lane) -> BoxFuture<'static, io::Result<Launched>> {
         let mut command = Command::new(&self.program);
+        // Huge pages speed up a node's indexing, but would triple the memory of each of its many workers.
+        command.env("MIMALLOC_ALLOW_THP", "0");
         // Its own group, so that Ctrl-C reaches only the node, which may still need it to drain.
         command.args(&self.arguments).process_group(0).kill_on_drop(true);
         // Spawning waits for the child to be scheduled, which on a busy machine would stall other queries.
