@@ -160,10 +160,11 @@ impl Patterns {
         mut visit: impl FnMut(usize),
     ) -> bool {
         let second_bank = if with_pluses { u8::MAX } else { !PLUS_BIT };
-        let mut padded = [0; WINDOW];
+        let mut padded;
         let whole = if text.len() < WINDOW {
-            padded[..text.len()].copy_from_slice(text);
-            &padded[..]
+            padded = Aligned([0; WINDOW]);
+            padded.0[..text.len()].copy_from_slice(text);
+            &padded.0[..]
         } else {
             text
         };
@@ -171,9 +172,9 @@ impl Patterns {
         let mut is_ascii = true;
         while position < last + CHUNK {
             // A stretch is sifted with no guess and no call between its windows. See journal/line-cost.md.
-            let (stretch, mut suspects, mut places) = (position, 0, [0; STRETCH]);
+            let (stretch, mut suspects, mut places) = (position, 0, Aligned([0; STRETCH]));
             let mut high_bits = u8x64::splat(simd, 0);
-            for (bit, place) in places.iter_mut().enumerate().take((last + CHUNK - stretch).div_ceil(CHUNK)) {
+            for (bit, place) in places.0.iter_mut().enumerate().take((last + CHUNK - stretch).div_ceil(CHUNK)) {
                 let bytes = window_at(simd, whole, position.min(last));
                 let ends = bytes[0] | bytes[2];
                 high_bits |= ends;
@@ -189,7 +190,7 @@ impl Patterns {
             for bit in ones(suspects) {
                 let position = stretch + bit * CHUNK;
                 let start = position.min(last);
-                ones(places[bit % STRETCH] & !below(position - start)).for_each(|lane| visit(start + lane));
+                ones(places.0[bit % STRETCH] & !below(position - start)).for_each(|lane| visit(start + lane));
             }
         }
         // No window starts at the last two bytes.
@@ -201,6 +202,10 @@ impl Patterns {
         is_ascii
     }
 }
+
+/// Clearing an array that happens to lie across two pages takes as long as sifting a line.
+#[repr(align(64))]
+struct Aligned<T>(T);
 
 /// The bytes at 64 places, and the next two of each.
 #[inline(always)]
