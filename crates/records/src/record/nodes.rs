@@ -2,11 +2,13 @@
 
 use std::hash::BuildHasher;
 
+use fearless_simd::prelude::*;
 use foldhash::fast::RandomState;
 
 use crate::table::nodes::{KeyHome, Kind, Node};
-use crate::table::view::View;
+use crate::table::view::{View, are_same};
 use crate::text::Span;
+use crate::text::vector::{Near, near};
 
 const HEAD_BYTES: usize = size_of::<u128>();
 
@@ -46,10 +48,10 @@ impl Schema {
 
 struct SchemaNode {
     /// That of its key, and the bits of that which are in use.
-    head: u128,
-    mask: u128,
+    head: [u8; HEAD_BYTES],
+    mask: [u8; HEAD_BYTES],
     traits: u64,
-    /// The key's length. A block has one header, so for a column this is its position, and the head is empty.
+    /// From the start of the key's span to its end. A block has one header, so that alone tells a column.
     size: u32,
 }
 
@@ -125,13 +127,14 @@ impl<'a> RecordNodes<'a> {
     pub(super) fn schema(&self) -> Schema {
         let (table, mut long_keys) = (self.view.table, Vec::new());
         let describe = |(index, node): (usize, &Node)| {
+            let (traits, size) = (traits(node), node.key.end.wrapping_sub(node.key.start));
             if node.key_home == KeyHome::Header {
-                return SchemaNode { head: 0, mask: 0, traits: traits(node), size: node.key.start };
+                return SchemaNode { head: [0; _], mask: [0; _], traits, size };
             }
             let key = HeadedText::at(node.key, self.home_of_key(node));
             long_keys.extend((!key.is_short()).then(|| (index, key.bytes.into())));
             let mask = HEAD_MASKS[key.bytes.len().min(HEAD_BYTES)];
-            SchemaNode { head: key.head, mask, traits: traits(node), size: key.bytes.len() as u32 }
+            SchemaNode { head: key.head.to_le_bytes(), mask: mask.to_le_bytes(), traits, size }
         };
         let nodes = self.nodes.iter().enumerate().map(describe).collect();
         let wrappers = table.wrappers.iter().map(|it| it.node).collect();
@@ -141,22 +144,24 @@ impl<'a> RecordNodes<'a> {
     #[inline(never)]
     pub(super) fn have(&self, schema: &Schema) -> bool {
         let table = self.view.table;
-        let is_like = |(node, like): (&Node, &SchemaNode)| {
-            if traits(node) != like.traits {
+        if self.nodes.len() != schema.nodes.len() {
+            return false;
+        }
+        let mut differences = near(&[0; HEAD_BYTES]);
+        for (node, like) in self.nodes.iter().zip(&schema.nodes) {
+            if traits(node) != like.traits || node.key.end.wrapping_sub(node.key.start) != like.size {
                 return false;
             }
-            if node.key_home == KeyHome::Header {
-                return node.key.start == like.size;
-            }
-            node.key.end - node.key.start == like.size
-                && are_same_heads(
-                    sixteen_at(node.key.start as usize, self.home_of_key(node)) & like.mask,
-                    like.head,
-                )
-        };
-        self.nodes.len() == schema.nodes.len()
-            && self.nodes.iter().zip(&schema.nodes).all(is_like)
-            && schema.long_keys.iter().all(|(index, key)| self.view.key(&self.nodes[*index]) == &key[..])
+            let start = node.key.start as usize;
+            let head = match node.key_home {
+                KeyHome::Text | KeyHome::Line => vector_at(start, self.view.text),
+                KeyHome::Names => vector_at(start, &table.names),
+                KeyHome::Header => continue,
+            };
+            differences |= (head ^ near(&like.head)) & near(&like.mask);
+        }
+        differences.simd_eq(0).all_true()
+            && schema.long_keys.iter().all(|(index, key)| are_same(self.view.key(&self.nodes[*index]), key))
             && table.has_inner_record == schema.has_inner_record
             && table.wrappers.iter().map(|it| &it.node).eq(&schema.wrappers)
     }
@@ -171,6 +176,17 @@ impl<'a> RecordNodes<'a> {
 #[inline(always)]
 fn traits(node: &Node) -> u64 {
     u64::from(node.parent) | (node.kind as u64) << 32 | (node.key_home as u64) << 48
+}
+
+#[inline(always)]
+fn vector_at(start: usize, text: &[u8]) -> Near {
+    match text.get(start..start + HEAD_BYTES).and_then(<[u8]>::first_chunk) {
+        Some(bytes) => near(bytes),
+        None => {
+            std::hint::cold_path();
+            near(&sixteen_at(start, text).to_le_bytes())
+        }
+    }
 }
 
 /// With zeros for what lies past the end.

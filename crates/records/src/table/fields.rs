@@ -89,7 +89,7 @@ impl<'a> Fields<'a> {
     /// Quicker than `add`, since the name is not copied. `name` is the header's at this position.
     #[inline(always)]
     pub fn add_column(&mut self, position: usize, name: &str, value: &[u8]) {
-        self.add_node(name.as_bytes(), Span::new(position, position), KeyHome::Header, self.span(value));
+        self.add_node(name.as_bytes(), Span::new(position, 0), KeyHome::Header, self.span(value));
     }
 
     /// Adds a value that differs from what is written. `formats::may_decode` must foresee every call.

@@ -28,7 +28,7 @@ pub(crate) enum KeyHome {
     Line,
     /// `Table::names`, because the record does not spell it.
     Names,
-    /// The header's columns. The start of the span is the position.
+    /// The header's columns. The start of the span is the position, and its end is zero.
     Header,
 }
 
