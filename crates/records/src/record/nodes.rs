@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use fearless_simd::prelude::*;
 use foldhash::fast::RandomState;
+use foldhash::{HashSet, HashSetExt};
 
 use crate::table::nodes::{KeyHome, Kind, Node};
 use crate::table::view::{View, are_same};
@@ -122,6 +123,12 @@ impl<'a> RecordNodes<'a> {
     pub(super) fn schema_hash(&self, hasher: &RandomState) -> u64 {
         let kinds = self.nodes.iter().fold(0u64, |kinds, node| kinds.rotate_left(3) ^ node.kind as u64);
         hasher.hash_one(self.view.table.nodes.signatures()) ^ kinds
+    }
+
+    pub(super) fn have_distinct_keys(&self) -> bool {
+        let mut seen = HashSet::with_capacity(self.nodes.len());
+        let mut written = self.nodes.iter().filter(|node| node.key_home == KeyHome::Text);
+        written.all(|node| seen.insert((node.parent, node.key.of(self.view.text))))
     }
 
     pub(super) fn schema(&self) -> Schema {

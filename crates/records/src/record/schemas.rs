@@ -24,6 +24,14 @@ const TRIED_MAX: usize = 4;
 pub struct SchemaId(u64);
 
 impl SchemaId {
+    const DISTINCT_KEYS: u64 = 1 << 63;
+
+    /// Whether no two nodes have one parent and one written key, as an array's elements do.
+    #[inline]
+    pub(super) fn has_distinct_keys(self) -> bool {
+        self.0 & Self::DISTINCT_KEYS != 0
+    }
+
     #[inline(always)]
     fn slot(self) -> usize {
         self.0 as usize % SCHEMAS_MAX
@@ -77,17 +85,18 @@ impl Schemas {
         let hash = nodes.schema_hash(self.latest.hasher());
         let alike = successors(self.latest.get(&hash).copied(), |&at| self.known[at].earlier);
         let found = alike.take(TRIED_MAX).find(|&at| nodes.have(&self.known[at].schema));
-        self.last = found.unwrap_or_else(|| self.add(nodes.schema(), hash));
+        self.last = found.unwrap_or_else(|| self.add(nodes, hash));
         Some(self.known[self.last].id)
     }
 
     #[cold]
-    fn add(&mut self, schema: Schema, hash: u64) -> usize {
+    fn add(&mut self, nodes: RecordNodes<'_>, hash: u64) -> usize {
         if self.known.len() == SCHEMAS_MAX || self.bytes > BYTES_MAX {
             self.forget();
         }
-        let slot = self.known.len();
-        let id = SchemaId(unique_number() * SCHEMAS_MAX as u64 + slot as u64);
+        let (slot, schema) = (self.known.len(), nodes.schema());
+        let mark = if nodes.have_distinct_keys() { SchemaId::DISTINCT_KEYS } else { 0 };
+        let id = SchemaId((unique_number() * SCHEMAS_MAX as u64 + slot as u64) | mark);
         self.bytes += schema.memory_bytes();
         self.known.push(Known { schema, id, earlier: self.latest.insert(hash, slot) });
         slot

@@ -4,6 +4,7 @@
 
 use foldhash::HashMap;
 
+use super::schemas::SchemaId;
 use super::{Parser, Record};
 use crate::decode::hide;
 use crate::formats::Layout;
@@ -20,7 +21,7 @@ type Name<'a> = (&'a [u8], u32, usize);
 impl Record<'_> {
     #[inline]
     pub(super) fn may_have_variants(&self) -> bool {
-        self.has_lone_return() || may_repeat_a_key(self.view())
+        self.has_lone_return() || self.may_repeat_a_key()
     }
 
     pub(super) fn holds_in_a_variant(&self, mut holds: impl FnMut(&Record<'_>) -> bool) -> bool {
@@ -31,7 +32,7 @@ impl Record<'_> {
             if lines.any(|line| holds(&parser.begin(self.context, self.number, line, None))) {
                 return true;
             }
-        } else if !may_repeat_a_key(self.view()) {
+        } else if !self.may_repeat_a_key() {
             return false;
         }
         let repeated = repeated_keys(self.view(), has_lone_return);
@@ -50,6 +51,13 @@ impl Record<'_> {
             parser.parsed = table.into();
             holds(&Record { parser, original: Some(self.parser), ..self.clone() })
         })
+    }
+
+    /// Indexing has found the schema already. A search would pay more for that than it saves.
+    #[inline]
+    fn may_repeat_a_key(&self) -> bool {
+        let schema = self.parser.schema.get().copied().flatten();
+        !schema.is_some_and(SchemaId::has_distinct_keys) && may_repeat_a_key(self.view())
     }
 
     /// Nothing tells whether such a CR ends a line or is a client's.
