@@ -74,9 +74,10 @@ fn names(table: &Table) -> impl Iterator<Item = &'static str> + use<> {
 /// EventBridge holds an event as an object, and not as text.
 #[inline]
 fn bridged_event(view: View<'_>) -> Option<Wrapper> {
-    view.find(b"detail-type").next()?;
+    const KEYS: [&[u8]; 3] = [b"detail-type", b"source", b"detail"];
+    KEYS.iter().all(|key| view.table.nodes.may_have(signature_of(key))).then_some(())?;
     let at_top = |path: &[u8]| view.find(path).next();
-    let node = at_top(b"source").and_then(|_| at_top(b"detail"))?;
+    let node = at_top(KEYS[0]).and_then(|_| at_top(KEYS[1])).and_then(|_| at_top(KEYS[2]))?;
     let event = Some(view.value(node)).filter(|it| it.kind == Kind::Object)?;
     Some(Wrapper { node, json_bytes: Some(event.bytes.len()), is_declared: false })
 }

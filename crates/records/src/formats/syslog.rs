@@ -12,7 +12,10 @@ use crate::table::nodes::KeyHome;
 use crate::text::split::{find_near, find_where, is_escaped, is_number, split_once};
 use crate::time::{self, Written};
 
-pub(super) const FORMAT: LineFormat = LineFormat { name: SYSLOG, needs: Needs::Nothing, parse };
+pub(super) const FORMAT: LineFormat = LineFormat { name: SYSLOG, needs: Needs::At(0, STARTS), parse };
+
+/// Of a priority, a number, or the name of a month or a day.
+const STARTS: &[u8] = b"<0123456789adfjmnostwADFJMNOSTW";
 
 /// What a header gives. The like fields of a line in its message stand under `message`.
 const HEADER_NAMES: [&str; 7] = ["priority", "timestamp", "host", "program", "pid", "message_id", "message"];
@@ -250,7 +253,7 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
         }
     }
     let is_certain = priority.is_some() || is_expected;
-    let Some((civil, length)) = time::scan(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)
+    let Some((civil, length)) = time::scan_inlined(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)
     else {
         return priority.map(|_| rest);
     };

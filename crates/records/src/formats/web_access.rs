@@ -13,7 +13,7 @@ use crate::time::{self, Civil, Written};
 
 pub(super) const FORMAT: LineFormat = LineFormat { name: "web-access", needs: Needs::Nothing, parse };
 
-const AFTER_STATUS: [&str; 4] = ["bytes", "referer", "user_agent", "forwarded_for"];
+const COLUMNS_AFTER_STATUS: usize = 4;
 /// Apache's `ssl_request_log` has these between the time and the request.
 const SSL_COLUMNS: [&str; 3] = ["client_ip", "ssl_protocol", "ssl_cipher"];
 
@@ -45,7 +45,7 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     } else {
         split_once(line, b'[')?
     };
-    let (civil, length) = time::scan(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
+    let (civil, length) = time::scan_inlined(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
     let after = rest[length..].strip_prefix(b"] ")?;
     let mut words = Words::of(after);
     let is_ssl_log = before.is_empty();
@@ -74,11 +74,15 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
         add(fields, "bytes", first);
     } else {
         add(fields, "status", first);
-        for name in AFTER_STATUS {
-            let Some(value) = words.next() else { return Some(()) };
-            add(fields, name, value);
+        // One by one, so that no name is copied by a call.
+        let whole = add_next(fields, b"bytes", &mut words)
+            && add_next(fields, b"referer", &mut words)
+            && add_next(fields, b"user_agent", &mut words)
+            && add_next(fields, b"forwarded_for", &mut words);
+        if !whole {
+            return Some(());
         }
-        index += AFTER_STATUS.len();
+        index += COLUMNS_AFTER_STATUS;
     }
     for (index, value) in (index..).zip(words) {
         with_name(&[""], index, |name| add(fields, name, value));
@@ -118,6 +122,13 @@ fn add(fields: &mut Fields<'_>, name: impl AsRef<[u8]>, value: &[u8]) {
     } else {
         fields.add(name, value)
     }
+}
+
+#[inline(always)]
+fn add_next(fields: &mut Fields<'_>, name: &[u8], words: &mut Words<'_>) -> bool {
+    let Some(value) = words.next() else { return false };
+    add(fields, name, value);
+    true
 }
 
 /// `[vhost] [forwarded, ...] client ident user`

@@ -37,7 +37,7 @@ pub(crate) use habits::Habits;
 pub(crate) use in_force::{Heirs, InForce, Inherited};
 pub(crate) use in_text::{find_with_clock, is_level};
 pub(crate) use names::is_name_of_time;
-pub(crate) use written::{scan, scan_date_and_clock, whole};
+pub(crate) use written::{scan, scan_date_and_clock, scan_inlined, whole};
 
 pub(crate) const DAY: Duration = Duration::from_hours(24);
 const SECONDS_PER_DAY: i64 = 86_400;

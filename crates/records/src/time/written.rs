@@ -90,13 +90,19 @@ fn trim(text: &[u8]) -> &[u8] {
 }
 
 /// Reads a date, and the time of day if there is one, from the start of `text`. Also gives their length.
-#[inline]
 pub(crate) fn scan(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
+    scan_inlined(text, edition)
+}
+
+/// For the commonest formats. A time that comes back through memory is written in parts and read whole, which stalls.
+#[inline(always)]
+pub(crate) fn scan_inlined(text: &[u8], edition: Edition) -> Option<(Civil, usize)> {
     let Some((civil, length)) = usual::scan(text) else { return scan_any(text, edition) };
-    let mut scanner = Scanner { rest: &text[length..], civil, edition };
-    if civil.year.is_none() && edition.has(Change::ZonesBeforeHosts) && !civil.states_zone() {
-        scanner.optional(Scanner::zone_or_host);
+    if civil.year.is_some() || edition.lacks(Change::ZonesBeforeHosts) || civil.states_zone() {
+        return Some((civil, length));
     }
+    let mut scanner = Scanner { rest: &text[length..], civil, edition };
+    scanner.optional(Scanner::zone_or_host);
     Some((scanner.civil, text.len() - scanner.rest.len()))
 }
 
