@@ -18,6 +18,8 @@ pub(super) const INPUT_SLACK_BYTES: usize = 32;
 /// The start of an output, if that is only filled in as matches come to need it.
 pub(super) trait LazyWindow {
     const BYTES: usize;
+    /// If not, the output holds nonsense, and only [`Self::need`] counts.
+    const WANTS_TEXT: bool = true;
 
     /// The range starts in the window.
     fn need(&mut self, output: &mut [u8], range: Range<usize>);
@@ -130,6 +132,20 @@ fn write_steps<W: LazyWindow>(
     goal: usize,
 ) -> (usize, Result<(), Invalid>) {
     let (mut at, mut step) = (*output.written, range.start);
+    if !W::WANTS_TEXT {
+        while step < range.end && at < goal {
+            let (to, length) =
+                (at + usize::from(steps.lengths[step] as u8), steps.lengths[step] as usize >> 8);
+            // The window is as long as the longest distance.
+            let from = to - steps.distances[step] as usize;
+            if from < W::BYTES {
+                output.window.need(output.bytes, from..from + length);
+            }
+            (at, step) = (to + length, step + 1);
+        }
+        *output.written = at;
+        return (step, Ok(()));
+    }
     loop {
         (step, at) = write_usual_steps(steps, step..range.end, output.bytes, W::BYTES, at..goal);
         if step == range.end || at >= goal {

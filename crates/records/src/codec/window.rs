@@ -18,7 +18,7 @@ pub(super) fn gather(window: &[u8], stream: Stream<'_>, used: &mut Vec<u8>) {
         static TOOLS: RefCell<(Resumer, Vec<u8>)> = RefCell::default();
     }
     let absent = WINDOW_BYTES - window.len();
-    let uses = FirstUses::new(|_: &mut [u8], run: Range<usize>| {
+    let uses = FirstUses::<_, false>::new(|_: &mut [u8], run: Range<usize>| {
         used.extend_from_slice(&window[run.start.saturating_sub(absent)..run.end.saturating_sub(absent)])
     });
     let stream = Stream { length: stream.length.min(WINDOW_BYTES), ..stream };
@@ -30,7 +30,7 @@ pub(super) fn gather(window: &[u8], stream: Stream<'_>, used: &mut Vec<u8>) {
 
 /// Puts the bytes that [`gather`] gave back in their places, as the stream comes to them.
 pub(super) fn scattering(mut used: &[u8]) -> impl LazyWindow {
-    FirstUses::new(move |window: &mut [u8], run: Range<usize>| {
+    FirstUses::<_, true>::new(move |window: &mut [u8], run: Range<usize>| {
         if let Some(bytes) = used.split_off(..run.len()) {
             window[run].copy_from_slice(bytes);
         }
@@ -38,20 +38,21 @@ pub(super) fn scattering(mut used: &[u8]) -> impl LazyWindow {
 }
 
 /// Visits each run of the window's bytes when a match first needs it.
-struct FirstUses<F> {
+struct FirstUses<F, const WANTS_TEXT: bool> {
     /// A bit for each byte.
     seen: [u64; WINDOW_BYTES / 64],
     visit: F,
 }
 
-impl<F> FirstUses<F> {
+impl<F, const WANTS_TEXT: bool> FirstUses<F, WANTS_TEXT> {
     fn new(visit: F) -> Self {
         Self { seen: [0; _], visit }
     }
 }
 
-impl<F: FnMut(&mut [u8], Range<usize>)> LazyWindow for FirstUses<F> {
+impl<F: FnMut(&mut [u8], Range<usize>), const WANTS_TEXT: bool> LazyWindow for FirstUses<F, WANTS_TEXT> {
     const BYTES: usize = WINDOW_BYTES;
+    const WANTS_TEXT: bool = WANTS_TEXT;
 
     #[inline(always)]
     fn need(&mut self, output: &mut [u8], Range { mut start, end }: Range<usize>) {

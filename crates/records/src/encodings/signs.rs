@@ -174,7 +174,8 @@ impl Patterns {
             // A stretch is sifted with no guess and no call between its windows. See journal/line-cost.md.
             let (stretch, mut suspects, mut places) = (position, 0, Aligned([0; STRETCH]));
             let mut high_bits = u8x64::splat(simd, 0);
-            for (bit, place) in places.0.iter_mut().enumerate().take((last + CHUNK - stretch).div_ceil(CHUNK)) {
+            for (bit, place) in places.0.iter_mut().enumerate().take((last + CHUNK - stretch).div_ceil(CHUNK))
+            {
                 let bytes = window_at(simd, whole, position.min(last));
                 let ends = bytes[0] | bytes[2];
                 high_bits |= ends;

@@ -268,6 +268,8 @@ pub fn follow_excerpt(
                 first_time = Some(Parser::default().parse(&block, block.record(0)).time());
             }
             asides.meet_records(&block, summary.records == 0);
+            // Before the sink, which drives the text out of the cache.
+            let garbled = garbled::count(bytes, &spans, origin);
             flow = sink(&block);
             summary.records += spans.len() as u64;
             summary.blocks += 1;
@@ -282,7 +284,6 @@ pub fn follow_excerpt(
                 && framer.line_end == b'\n'
                 && bytes.ends_with(b"\r")
                 && spans.last().is_some_and(|last| last.of(bytes).contains(&b'\r'));
-            let garbled = garbled::count(bytes, &spans, origin);
             summary.garbled_records += garbled;
             binary_bytes += if garbled > 0 { garbled::binary_bytes(bytes, &spans, origin) } else { 0 };
             summary.may_hide_lines =

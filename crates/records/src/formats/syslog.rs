@@ -253,7 +253,8 @@ fn header<'a>(line: &'a [u8], fields: &mut Fields<'_>, is_expected: bool) -> Opt
         }
     }
     let is_certain = priority.is_some() || is_expected;
-    let Some((civil, length)) = time::scan_inlined(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)
+    let Some((civil, length)) =
+        time::scan_inlined(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)
     else {
         return priority.map(|_| rest);
     };

@@ -45,7 +45,8 @@ fn parse(line: &[u8], fields: &mut Fields<'_>) -> Option<()> {
     } else {
         split_once(line, b'[')?
     };
-    let (civil, length) = time::scan_inlined(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
+    let (civil, length) =
+        time::scan_inlined(rest, fields.table.edition).filter(|(civil, _)| civil.has_clock)?;
     let after = rest[length..].strip_prefix(b"] ")?;
     let mut words = Words::of(after);
     let is_ssl_log = before.is_empty();
