@@ -168,26 +168,10 @@ impl Patterns {
         } else {
             text
         };
-        let (last, mut position) = (whole.len() - WINDOW, 0);
-        let mut is_ascii = true;
-        while position < last + CHUNK {
-            // A stretch is sifted with no guess and no call between its windows. See journal/line-cost.md.
-            let (stretch, mut suspects, mut places) = (position, 0, Aligned([0; STRETCH]));
-            let mut high_bits = u8x64::splat(simd, 0);
-            for (bit, place) in places.0.iter_mut().enumerate().take((last + CHUNK - stretch).div_ceil(CHUNK))
-            {
-                let bytes = window_at(simd, whole, position.min(last));
-                let ends = bytes[0] | bytes[2];
-                high_bits |= ends;
-                let likely = match is_one_register(simd) && !is_beyond_ascii(ends) {
-                    true => self.starts_in_ascii(simd, bytes, second_bank),
-                    false => self.starts(simd, bytes, second_bank),
-                };
-                *place = likely.to_bitmask();
-                suspects |= u64::from(*place != 0) << bit;
-                position += CHUNK;
-            }
-            is_ascii &= !is_beyond_ascii(high_bits);
+        let (last, mut places, mut is_ascii) = (whole.len() - WINDOW, Aligned([0; STRETCH]), true);
+        for stretch in (0..last + CHUNK).step_by(STRETCH * CHUNK) {
+            let (suspects, has_only_ascii) = self.sift(simd, whole, stretch, second_bank, &mut places.0);
+            is_ascii &= has_only_ascii;
             for bit in ones(suspects) {
                 let position = stretch + bit * CHUNK;
                 let start = position.min(last);
@@ -201,6 +185,40 @@ impl Patterns {
             }
         }
         is_ascii
+    }
+
+    /// Writes the places in each window from `stretch` on. Gives a bit for each that has any, and whether all are ASCII.
+    ///
+    /// With no call in it, the loop keeps the tables in registers. See journal/line-cost.md.
+    #[inline(never)]
+    fn sift<S: Simd>(
+        &self,
+        simd: S,
+        text: &[u8],
+        stretch: usize,
+        second_bank: u8,
+        places: &mut [u64; STRETCH],
+    ) -> (u64, bool) {
+        simd.vectorize(
+            #[inline(always)]
+            || {
+                let last = text.len() - WINDOW;
+                let (mut suspects, mut high_bits) = (0, u8x64::splat(simd, 0));
+                let count = (last + CHUNK - stretch).div_ceil(CHUNK).min(STRETCH);
+                for (bit, place) in places[..count].iter_mut().enumerate() {
+                    let bytes = window_at(simd, text, last.min(stretch + bit * CHUNK));
+                    let ends = bytes[0] | bytes[2];
+                    high_bits |= ends;
+                    let likely = match is_one_register(simd) && !is_beyond_ascii(ends) {
+                        true => self.starts_in_ascii(simd, bytes, second_bank),
+                        false => self.starts(simd, bytes, second_bank),
+                    };
+                    *place = likely.to_bitmask();
+                    suspects |= u64::from(*place != 0) << bit;
+                }
+                (suspects, !is_beyond_ascii(high_bits))
+            },
+        )
     }
 }
 
