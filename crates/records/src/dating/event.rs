@@ -83,16 +83,16 @@ impl Record<'_> {
 
     #[inline]
     fn dating(&self) -> &Dating {
-        self.parser.time.get_or_init(|| self.find_time())
+        self.parser.time.get().unwrap_or_else(|| self.find_time())
     }
 
-    /// Inlined into the cell's cold path, it would be compiled for size.
+    /// The cell's own way to be filled is cold: it is compiled for size, and stalls on copying what it is given.
     #[inline(never)]
-    fn find_time(&self) -> Dating {
-        match in_usual_place(self.view(), self.context) {
-            Some(dating) if !self.is_aside() => dating,
-            _ => self.find_unusual_time(),
+    fn find_time(&self) -> &Dating {
+        if let Some(dating) = in_usual_place(self.view(), self.context).filter(|_| !self.is_aside()) {
+            _ = self.parser.time.set(dating);
         }
+        self.parser.time.get_or_init(|| self.find_unusual_time())
     }
 
     #[inline(never)]

@@ -47,7 +47,9 @@ impl<'a> Fields<'a> {
 
     #[inline]
     pub fn look_for_rare_bytes(&mut self) -> bool {
-        self.may_have_rare_bytes = dispatch!(self.table.level, simd => has_rare_bytes(simd, self.line));
+        // By reference, since copying what has just been written in halves would stall.
+        let line = &self.line;
+        self.may_have_rare_bytes = dispatch!(self.table.level, simd => has_rare_bytes(simd, line));
         self.may_have_rare_bytes
     }
 
