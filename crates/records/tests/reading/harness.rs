@@ -225,6 +225,8 @@ fn check_contract(settings: &ReadSettings, record: &Record<'_>, shared_values: &
     let shown = || String::from_utf8_lossy(raw);
     let parts: Vec<_> = record.pieces().chain(record.fields().map(|field| field.value.bytes)).collect();
     let text = record.text();
+    // It checks itself against the general search for a time.
+    record.states_time();
     assert_eq!(text, text_before_parsing, "{}", shown());
     for part in parts.into_iter().filter(|part| !part.is_empty()) {
         let start = part.as_ptr().addr().wrapping_sub(text.as_ptr().addr());
