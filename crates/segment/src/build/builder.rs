@@ -143,21 +143,27 @@ impl Builder {
 
     /// Quicker than one by one, since each step's code is fetched once for all.
     pub fn add_records<'a>(&mut self, records: impl Iterator<Item = &'a Record<'a>> + Clone) {
-        for record in records.clone() {
-            self.add_text(record);
-        }
-        for record in records {
-            self.add_fields(record);
-        }
+        records.clone().for_each(|record| self.add_addresses(record));
+        records.clone().for_each(|record| self.add_text(record));
+        records.for_each(|record| self.add_fields(record));
+    }
+
+    fn add_addresses(&mut self, record: &Record<'_>) {
+        let sections = Sections::only(self.section + self.sections_begun_by(record));
+        self.addresses.add(record.text(), record.time(), sections, &mut self.terms.terms);
     }
 
     fn add_text(&mut self, record: &Record<'_>) {
-        while self.section_starts.pop_if(|start| *start <= record.number()).is_some() {
+        for _ in 0..self.sections_begun_by(record) {
+            self.section_starts.pop();
             self.end_section();
         }
-        let text = record.text();
-        self.addresses.add(text, record.time(), Sections::only(self.section), &mut self.terms.terms);
-        self.chunker.add(text, &mut self.terms);
+        self.chunker.add(record.text(), &mut self.terms);
+    }
+
+    /// Since the chunker's.
+    fn sections_begun_by(&self, record: &Record<'_>) -> u8 {
+        self.section_starts.iter().rev().take_while(|&&start| start <= record.number()).count() as u8
     }
 
     fn add_fields(&mut self, record: &Record<'_>) {
