@@ -206,8 +206,12 @@ impl Collector {
                 self.values.add_lines(value, *count, slot.kind == Kind::String)
             });
         }
-        let no_values = |lacking| FieldCounts { all: self.count, lacking, values: Vec::new() };
-        let mut counts = Vec::from_iter(self.lacking().into_iter().map(no_values));
+        let no_values = |(lacking, column): (_, &Column)| FieldCounts {
+            all: self.count,
+            lacking,
+            values: Vec::with_capacity(column.variety.counted()),
+        };
+        let mut counts = Vec::from_iter(self.lacking().into_iter().zip(self.columns.values()).map(no_values));
         for (column, value) in
             self.values.iter().filter(|it| !self.columns[it.0 as usize].variety.is_given_up)
         {

@@ -70,8 +70,7 @@ impl Counts {
             0 => (0, 0, 0),
             _ => (lines, pack_span(start, time.from), pack_span(time.from, Timestamp(time.to.0 - 1))),
         };
-        let values =
-            Vec::from_iter(counts.values.iter().map(|it| (Text(it.text), it.is_quoted, pack(it.count))));
+        let values = Each(counts.values.iter().map(|it| (Text(it.text), it.is_quoted, pack(it.count))));
         let room =
             counts.values.iter().fold(USUAL_COUNT_BYTES, |sum, it| sum + it.text.len() + USUAL_COUNT_BYTES);
         let packed = postcard::to_extend(&(pack(counts.lacking), values), Vec::with_capacity(room));
@@ -96,6 +95,15 @@ impl Counts {
 
     pub fn bytes(&self) -> usize {
         self.packed.len() + size_of_val(&self.uncounted[..])
+    }
+}
+
+/// Is written as a list, without being one first.
+struct Each<I>(I);
+
+impl<I: Iterator<Item: Serialize> + Clone> Serialize for Each<I> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
     }
 }
 

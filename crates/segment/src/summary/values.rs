@@ -54,6 +54,13 @@ pub struct Variety {
     pub is_given_up: bool,
 }
 
+impl Variety {
+    /// How many values its summary will have.
+    pub fn counted(self) -> usize {
+        if self.is_given_up { 0 } else { self.values as usize }
+    }
+}
+
 impl Values {
     /// The number of the field's value, if it has had it.
     #[inline(always)]
