@@ -29,7 +29,7 @@ it met touched a new huge page. With a runtime for each thread, and ties going t
 
 **Huge pages cut both ways.** After sections, the first hunt on the Zen 5 machine took 130 ms and 51 ms of CPU with them, and 107 ms
 and 22 to 24 ms with allocators that use none. On an idle Zen 3 machine whose host keeps its memory backed, three runs each gave 106 to 112 ms with them and
-109 to 113 without. Indexing (93 to 109 MB/s against 98 to 107) and scans did not differ, and peak memory fell from 2.5 to 2.1 GB. We chose the better worst case.
+109 to 113 without. Indexing (93 to 109 MB/s against 98 to 107) and scans did not differ, and peak memory fell from 2.5 to 2.1 GB. We chose the better worst case, and [later gave them back to nodes](runs-of-records.md#the-tables-do-not-fit-the-tlb).
 
 ## What TLS cost
 
