@@ -12,4 +12,4 @@
 
 **Cost.** The moved object waits for the versions before it.
 
-**Not explained.** That test failed once under heavy load. After the restart and `status --wait`, a search gave all 20 lines once, and was partial: `a.gz` was `file_deleted` for the times of its first ten lines. So the first version was still in the index beside the moved object, and the search could not read it. Whether that would have passed or lasted is not known. About 1,700 further runs, 30 to 80 at a time, did not repeat it.
+That test once failed for [another reason](minio_forgets_versioning_at_its_start.md).

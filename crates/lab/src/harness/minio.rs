@@ -4,8 +4,6 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use futures::TryStreamExt;
-
 use super::{CREDENTIAL, Process, free_address, wait_for};
 
 pub struct Minio {
@@ -31,14 +29,14 @@ impl Minio {
         ]);
         let process = Process::spawn(&mut command, &directory.join("minio.log"))?;
         let endpoint = format!("http://{address}");
-        for bucket in buckets {
-            let store = super::bucket(&endpoint, bucket)?;
-            let lists = || async {
-                process.ensure_running()?;
-                Ok(store.list(None).try_next().await.ok())
-            };
-            wait_for("MinIO", Duration::from_secs(60), lists).await?;
-        }
+        // It serves objects before it has loaded its buckets' settings, which then replace any that were made meanwhile.
+        let (client, health) =
+            (reqwest::Client::builder().no_proxy().build()?, format!("{endpoint}/minio/health/cluster"));
+        let has_loaded = || async {
+            process.ensure_running()?;
+            Ok(client.get(&health).send().await.and_then(reqwest::Response::error_for_status).ok())
+        };
+        wait_for("MinIO", Duration::from_secs(60), has_loaded).await?;
         Ok(Minio { endpoint, _process: process })
     }
 }
