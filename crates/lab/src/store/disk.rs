@@ -13,6 +13,7 @@ use std::time::SystemTime;
 
 use anyhow::Context;
 use bytes::Bytes;
+use md5::{Digest, Md5};
 use parking_lot::RwLock;
 use rayon::prelude::*;
 use rustix::io::{Errno, ReadWriteFlags};
@@ -23,6 +24,8 @@ use super::listing::{self, Page, Query};
 use super::object::{ColdClass, Meta, Object};
 
 const READ_CHUNK: u64 = 512 << 10;
+/// An ETag is the object's MD5, as on S3. A larger object gets a quicker hash, which proves as little as an ETag under KMS.
+const MD5_BYTES_MAX: u64 = 256 << 10;
 
 /// Whether a read may block on the disk or on a write. One that may not fails instead.
 #[derive(Clone, Copy)]
@@ -149,18 +152,19 @@ impl Disk {
         chunks: impl Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<(NamedTempFile, Meta)> {
         let mut file = NamedTempFile::new_in(&self.staging)?;
-        let (mut hasher, mut size) = (Xxh3::new(), 0);
+        let (mut hasher, mut md5, mut size) = (Xxh3::new(), Some(Md5::new()), 0);
         for chunk in chunks {
             let chunk = chunk?;
             hasher.update(&chunk);
             file.write_all(&chunk)?;
             size += chunk.len() as u64;
+            md5 = md5.filter(|_| size <= MD5_BYTES_MAX).map(|it| it.chain_update(&chunk));
         }
         Ok((
             file,
             Meta {
                 size,
-                hash: hasher.digest128(),
+                hash: md5.map_or_else(|| hasher.digest128(), |it| u128::from_be_bytes(it.finalize().into())),
                 class: None,
                 modified: SystemTime::UNIX_EPOCH + self.now().as_duration().unsigned_abs(),
             },
