@@ -237,11 +237,20 @@ impl Searcher {
             .time
             .filter(|_| !may_be_rest)
             .map(|time| TimeRange { from: time.minus(NEAR), to: time.plus(NEAR) });
+        // It is not among the lines that are given, so it must be asked for by itself.
+        let mut is_another = false;
+        if request.record >= FIRST_ASIDE && (request.time.is_some() || request.raw.is_some()) {
+            let place = Place { snapshot: ledger.snapshot().clone(), file: id, time: TimeRange::ALL };
+            let aside = request.record..request.record.saturating_add(1);
+            let found = self.find(request, &place, aside, 0, started).await?;
+            is_another = found.is_another || found.sizes.is_empty();
+        }
         let mut around = None;
         for time in near.filter(|near| !near.covers(whole_file)).into_iter().chain([whole_file]) {
             let place =
                 Place { snapshot: ledger.snapshot().clone(), file: id, time: time.intersect(whole_file) };
             let mut found = self.find(request, &place, wanted.clone(), PIECE_BYTES, started).await?;
+            found.is_another |= is_another;
             let end = if record > records { wanted.end } else { wanted.end.min(records + 1) };
             let is_whole =
                 found.sizes.iter().filter(|(number, _)| *number < end).count() as u64 == end - wanted.start;

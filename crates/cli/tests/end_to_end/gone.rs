@@ -178,3 +178,18 @@ async fn versions_of_one_date_come_latest_first_across_pages_and_after_indexing_
         asked["cursor"] = events[1]["cursor"].clone();
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_context_of_a_header_follows_its_log_through_a_rotation() {
+    let user = User::new().await;
+    let log = |word: &str, day: u32| {
+        format!("#Remark: {word}\n#Fields: date time who\n2026-03-0{day} 10:00:00 {word}2\n")
+    };
+    user.land("w3c.log", log("first", 1)).await;
+    let hit = user.json(&["search", "\"Remark: first\""]).await.remove(0);
+    fs::rename(user.path("logs/w3c.log"), user.path("logs/w3c.log.1")).unwrap();
+    user.land("w3c.log", log("second", 2)).await;
+    let [time, raw] = ["time", "raw"].map(|name| format!("--{name}={}", hit[name].as_str().unwrap()));
+    let around = user.ok(&["context", "logs", "w3c.log", &hit["record"].to_string(), &time, &raw]).await;
+    assert_eq!(around, "2026-03-01 10:00:00 first2\n");
+}

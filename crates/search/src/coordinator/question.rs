@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use spoor_catalog::{Pin, SEVENTH, SIXTH, Segment, Snapshot, SourceState};
 use spoor_model::names::rights_cover;
-use spoor_model::{FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
+use spoor_model::{FIRST_ASIDE, FileId, SegmentMeta, SourceId, TimeRange, Timestamp};
 use spoor_query::{
     Aggregate, Expr, Function, Indicator, Input, Key, MAX_REGEX_BYTES, Matcher, Pipeline, Query,
 };
@@ -300,6 +300,11 @@ impl Question {
         records: Range<u64>,
         time: TimeRange,
     ) -> Self {
+        // `*` passes over asides.
+        let filter = match records.start >= FIRST_ASIDE {
+            true => spoor_query::parse("/./").expect("it is a query").filter,
+            false => Expr::TRUE,
+        };
         let goal = Goal::Lines(LineGoal {
             fields: if request.fields { Fields::All } else { Fields::None },
             within: Some((file, records)),
@@ -310,8 +315,8 @@ impl Question {
         let scope = Scope { time, sources, default_sources, not_before: BTreeMap::new() };
         Self {
             text: "(surrounding lines)".into(),
-            filters: vec![Expr::TRUE],
-            plans: [Plan::new(&Expr::TRUE)].into(),
+            plans: [Plan::new(&filter)].into(),
+            filters: vec![filter],
             ..Self::new(local, scope, goal, request.principal.clone())
         }
     }
