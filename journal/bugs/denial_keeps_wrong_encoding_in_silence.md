@@ -4,8 +4,10 @@
 
 **How it showed.** A source was added with the wrong `--encoding`. The operator corrects it and indexes again, while its object is denied for a moment. The index's garbled copy is then taken for the new reading: the file is not counted as kept, nor fetched once it can be, and hunts for its text are complete and empty with no warning (P22, P30, P3). In the control the object is never denied.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/pipeline/prepare/from_copy.rs:142 (readable.rs can_be_read takes a denial for "cannot be read"), and use_copy then marks the copy, which the old encoding decoded, as read with the new settings.
+**Cause.** A denial counted as a file that had gone, so the file was indexed again from the index's copy. That has the text as the old encoding made it, and was marked as read with the new one.
 
-**It stands.** No fix has been tried.
+**Fix.** If a file is denied or archived, and its copy was decoded by another encoding, the copy is not used. The file is counted as kept, and is fetched once it can be.
 
-**Test.** `known_issue_denial_keeps_wrong_encoding_in_silence`, which is expected to fail.
+**What stands.** The copy of a file that really has gone keeps the text that a wrong encoding made.
+
+**Test.** `an_object_that_is_denied_when_its_encoding_is_corrected_is_kept_until_it_can_be_fetched`.

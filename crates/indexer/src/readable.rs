@@ -11,9 +11,18 @@ pub(crate) async fn can_be_read(
     key: &str,
     version: &FileVersion,
 ) -> Result<bool, ReadError> {
+    Ok(why_unreadable(reader, key, version).await?.is_none())
+}
+
+/// For a caller to whom a refusal is not the same as a file that has gone.
+pub(crate) async fn why_unreadable(
+    reader: &Reader,
+    key: &str,
+    version: &FileVersion,
+) -> Result<Option<ReadError>, ReadError> {
     match reader.range(&object_path(key), 0..1, Some(&version.etag)).await {
         Err(error @ ReadError::Unavailable(_)) => Err(error),
-        read => Ok(read.is_ok()),
+        read => Ok(read.err()),
     }
 }
 

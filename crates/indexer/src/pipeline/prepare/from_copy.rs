@@ -7,6 +7,7 @@ use spoor_catalog::{FileEntry, Ledger, Snapshot, Undecoded};
 use spoor_model::{Reading, Timestamp};
 use spoor_store::{ReadError, Reader};
 
+use super::earlier_settings::was_decoded_otherwise;
 use crate::Error;
 use crate::node::{Node, Place};
 use crate::pipeline::admit::{Admitted, trouble};
@@ -15,7 +16,7 @@ use crate::pipeline::fetch::index_copy;
 use crate::pipeline::fetch::origin::Origin;
 use crate::pipeline::fetch::whole_copy;
 use crate::pipeline::index::crew::{Fault, FileResult};
-use crate::readable::can_be_read;
+use crate::readable::why_unreadable;
 use crate::task::{Outcome, Reason};
 
 const FILES_AT_ONCE: usize = 32;
@@ -26,7 +27,7 @@ pub(crate) async fn use_copies(
     ledger: &Ledger,
     files: &mut [Admitted],
 ) -> Result<Vec<(usize, Outcome)>, Outcome> {
-    let asked = stream::iter(0..files.len()).map(|at| needs_its_copy(node, &files[at]));
+    let asked = stream::iter(0..files.len()).map(|at| needs_its_copy(node, ledger.snapshot(), &files[at]));
     let needs: Vec<bool> = asked.buffered(FILES_AT_ONCE).try_collect().await.map_err(trouble)?;
     let files = Vec::from_iter(files.iter_mut().zip(needs).filter(|(_, needs)| *needs).map(|(file, _)| file));
     let entries = files.iter().flat_map(|file| &file.replaces).collect();
@@ -129,6 +130,7 @@ pub(crate) fn dates_past_retention(
 
 async fn needs_its_copy(
     node: &Node,
+    snapshot: &Snapshot,
     Admitted { replaces, item, leased, .. }: &Admitted,
 ) -> Result<bool, ReadError> {
     // 0.1.0 and 0.2.0 noted no copies in the ledger.
@@ -139,7 +141,13 @@ async fn needs_its_copy(
     };
     match node.reader(Place::of(&item.source)) {
         _ if entry.is_displaced() => Ok(true),
-        Ok(logs) => Ok(!can_be_read(&logs, &entry.file.key, &entry.file.version).await?),
+        Ok(logs) => Ok(match why_unreadable(&logs, &entry.file.key, &entry.file.version).await? {
+            // The copy has the text as the old encoding made it, so the file must be kept until it can be fetched.
+            Some(ReadError::Denied(_) | ReadError::Archived) => {
+                !was_decoded_otherwise(snapshot, &item.source, entry)
+            }
+            cause => cause.is_some(),
+        }),
         Err(_) => Ok(false),
     }
 }
