@@ -40,6 +40,8 @@ use crate::task::{Outcome, Reason, Task};
 const OFFERS_PER_REPORT: usize = 10_000;
 const INHERITED_KEYS_PER_ROUND: usize = 1_000;
 const GLIMPSES_CONSIDERED: usize = 256;
+/// After its last write. To read every older file twice would slow a backfill.
+const LOG_IS_LIVE_FOR: Duration = Duration::from_hours(48);
 const ALLOWANCE_UNTIL_TOLD: u64 = 20_000;
 /// A wait gives up on a source once its listing has failed for this long.
 const FAILING_FOR_MAX: Duration = Duration::from_secs(8);
@@ -291,6 +293,7 @@ impl Discoverer {
         self.tend_overflow();
         self.glimpse_objects(Risk::Changing, now);
         self.glimpse_objects(Risk::HeldUp, now);
+        self.glimpse_logs(now);
         self.advance_watermark(now);
         self.mark_end_of_history();
         self.record_backfill();
@@ -308,6 +311,22 @@ impl Discoverer {
             self.is_glimpsing[risk as usize] = true;
             self.work.spawn(async move {
                 Event::Glimpsed(risk, reconciler.look_at_some_objects(risk, tasks).await)
+            });
+        }
+    }
+
+    fn glimpse_logs(&mut self, now: Instant) {
+        if let Some((reconciler, _)) = &self.listing
+            && kind_of(&self.source) == Kind::Directory
+            && !self.is_glimpsing[Risk::HeldUp as usize]
+            && let since = self.node.time_at(Place::of(&self.source)).from.minus(LOG_IS_LIVE_FOR)
+            && let tasks = self.pending.unseen_logs(since, GLIMPSES_CONSIDERED, now)
+            && !tasks.is_empty()
+        {
+            let reconciler = reconciler.clone();
+            self.is_glimpsing[Risk::HeldUp as usize] = true;
+            self.work.spawn(async move {
+                Event::Glimpsed(Risk::HeldUp, reconciler.look_at_some_logs(tasks).await)
             });
         }
     }
@@ -991,7 +1010,7 @@ impl Discoverer {
                 (waiter.keys, waiter.since) = (Some(self.pending.keys()), now);
             }
             if let Some(keys) = &mut waiter.keys {
-                while keys.pop_if(|key| !self.pending.waits_since(key, waiter.since)).is_some() {}
+                self.pending.pop_finished(keys, waiter.since);
             }
             let is_done = waiter.keys.as_ref().is_some_and(Vec::is_empty);
             if is_done && waiter.in_flight.take().is_some_and(|it| it.may_have_gone()) {

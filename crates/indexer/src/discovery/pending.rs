@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_model::{FileVersion, Tag};
+use spoor_model::rotation::uncompressed;
+use spoor_model::{FileVersion, Tag, Timestamp};
 use tokio::time::Instant;
 
 use super::heirs::Heirs;
@@ -301,9 +302,34 @@ impl Pending {
         self.entries.values().filter(is_due).take(most).map(|it| it.task.clone()).collect()
     }
 
+    /// Some of the local logs that are held up, and were too much for their listing to read. Lines that are cut out of one leave
+    /// no trace once it has grown back, so those are wanted that have been written `since` and are not compressed.
+    pub fn unseen_logs(&self, since: Timestamp, most: usize, now: Instant) -> Vec<Task> {
+        let is_due = |it: &&Entry| {
+            let Task { key, version, rechecks, glimpse, .. } = &it.task;
+            glimpse.is_none()
+                && version.modified >= since
+                && version.size > 0
+                && rechecks.is_none()
+                && it.is_waiting()
+                && !it.stale
+                && !it.was_looked_at
+                && now - it.entered >= GLIMPSE_AFTER
+                && uncompressed(key) == &**key
+        };
+        self.entries.values().filter(is_due).take(most).map(|it| it.task.clone()).collect()
+    }
+
     pub fn note_look(&mut self, task: &Task) {
         if let Some(entry) = self.entries.get_mut(&task.key).filter(|it| it.task.same_work(task)) {
             entry.was_looked_at = true;
+            let is_local = task.version.etag.inode().is_some();
+            if is_local && task.glimpse.is_some() && entry.task.glimpse.is_none() {
+                // So that it is noted again.
+                self.last_serial += 1;
+                (entry.task.start, entry.task.glimpse) = (task.start, task.glimpse.clone());
+                entry.serial = self.last_serial;
+            }
         }
         self.note_glimpse(task);
     }
@@ -784,10 +810,7 @@ impl Pending {
     }
 
     pub fn forget_old_finishes(&mut self, now: Instant) {
-        let is_awaited = |names: &BTreeSet<Arc<str>>| names.iter().any(|it| self.waits_since(it, now));
-        for key in Vec::from_iter(self.renamed.iter().filter(|it| !is_awaited(it.1)).map(|it| it.0.clone())) {
-            self.renamed.remove(&key);
-        }
+        self.forget_old_names(now);
         while let Some((at, key)) =
             self.finish_order.pop_front_if(|(at, _)| now - *at > REMEMBER_FINISHED_FOR)
         {
@@ -795,6 +818,22 @@ impl Pending {
                 self.forget_finish(&key);
             }
         }
+    }
+
+    /// Keeps those that lead to a waiting file. Each of a file's links leads to the next, so every name is visited only once.
+    fn forget_old_names(&mut self, now: Instant) {
+        let mut earlier_names = HashMap::<&Arc<str>, Vec<&Arc<str>>>::new();
+        for (name, later) in &self.renamed {
+            later.iter().for_each(|it| earlier_names.entry(it).or_default().push(name));
+        }
+        let mut names = Vec::from_iter(earlier_names.keys().copied().filter(|it| self.waits_under(it, now)));
+        let mut kept = HashSet::new();
+        while let Some(name) = names.pop() {
+            names.extend(
+                earlier_names.remove(name).into_iter().flatten().filter(|it| kept.insert(Arc::clone(it))),
+            );
+        }
+        self.renamed.retain(|name, _| kept.contains(name));
     }
 
     fn forget_finish(&mut self, key: &str) {
@@ -827,21 +866,25 @@ impl Pending {
         self.entries.keys().chain(self.all_vanished().map(|it| &it.task.key)).cloned().collect()
     }
 
-    /// Whether it holds up those who began to wait then.
-    pub fn waits_since(&self, key: &str, since: Instant) -> bool {
-        let (mut names, mut seen) = (vec![key], BTreeSet::new());
-        while let Some(name) = names.pop() {
-            if self.waits_under(name, since) {
-                return true;
+    /// Takes keys off the end until one, under any name, holds up those who began to wait then.
+    pub fn pop_finished(&self, keys: &mut Vec<Arc<str>>, since: Instant) {
+        // All that these lead to is done, or is about to be asked.
+        let mut seen = HashSet::new();
+        while let Some(key) = keys.last() {
+            let mut names = vec![key.clone()];
+            while let Some(name) = names.pop() {
+                if self.waits_under(&name, since) {
+                    return;
+                }
+                names.extend(
+                    self.renamed.get(&name).into_iter().flatten().filter(|it| seen.insert(*it)).cloned(),
+                );
             }
-            names.extend(
-                self.renamed.get(name).into_iter().flatten().map(|it| &**it).filter(|it| seen.insert(*it)),
-            );
+            keys.pop();
         }
-        false
     }
 
-    /// The same, if it still has that name.
+    /// Whether it holds up those who began to wait then, under this very name.
     pub fn waits_under(&self, key: &str, since: Instant) -> bool {
         let entry = self.entry_at(key);
         // A successor that keeps changing must not hold anyone for ever.
@@ -868,6 +911,34 @@ mod tests {
     use crate::task::example;
 
     const SECOND: Duration = Duration::from_secs(1);
+
+    impl Pending {
+        fn waits_since(&self, key: &str, since: Instant) -> bool {
+            let mut keys = vec![key.into()];
+            self.pop_finished(&mut keys, since);
+            !keys.is_empty()
+        }
+    }
+
+    /// It takes hours if each name is followed to the last.
+    #[test]
+    fn a_wait_for_many_links_to_one_file_takes_a_step_for_each() {
+        let (mut pending, now) = (Pending::default(), Instant::now());
+        let link = |number: u32| {
+            let mut task = example(1, &format!("{number:06}"), 0, Reason::Historical);
+            task.version.etag = Tag::File { inode: 1, modified_micros: 1, size: 0 };
+            task
+        };
+        (0..100_000).for_each(|it| pending.add(link(it), SECOND, now));
+        let mut keys = pending.keys();
+        (0..99_999).for_each(|it| _ = pending.hear(link(it), Outcome::Done, now));
+        pending.forget_old_finishes(now);
+        assert!(pending.waits_since("000000", now));
+        pending.hear(link(99_999), Outcome::Done, now);
+        pending.pop_finished(&mut keys, now);
+        pending.forget_old_finishes(now);
+        assert!(keys.is_empty() && pending.renamed.is_empty());
+    }
 
     #[test]
     fn a_version_that_lands_while_the_old_one_is_being_indexed_is_offered_after_it() {

@@ -122,6 +122,34 @@ impl Reconciler {
         self.look_at_objects(tasks).await
     }
 
+    /// The first of these waiting local files, each with a note of its lines if it still starts as it was found.
+    pub async fn look_at_some_logs(&self, mut tasks: Vec<Task>) -> Vec<Task> {
+        let mut bytes = 0;
+        let fitting = tasks.iter().take_while(|it| {
+            bytes += it.version.size;
+            bytes < NEW_BYTES_PER_PAGE
+        });
+        tasks.truncate(fitting.count().max(1));
+        let listed = |Task { key, version, .. }: &Task| ListedFile {
+            key: key.to_string(),
+            version: version.clone(),
+            landed_by: version.modified,
+            obstacle: None,
+        };
+        let pairs = self.look_up(&self.node.catalog.ledger(), tasks.iter().map(listed).collect()).await;
+        let Ok(pairs) = pairs else { return Vec::new() };
+        let seen = self.look_at_new(pairs).await.tasks;
+        let mut seen = HashMap::<_, _>::from_iter(seen.into_iter().map(|it| (it.key.clone(), it)));
+        for task in &mut tasks {
+            if let Some(look) =
+                seen.remove(&task.key).filter(|it| task.start.is_none() || it.start == task.start)
+            {
+                (task.start, task.glimpse) = (look.start, look.glimpse);
+            }
+        }
+        tasks
+    }
+
     /// Leaves out those that are worth another try. Reads that hang are for the indexers to report.
     pub(super) async fn look_at_objects(&self, tasks: Vec<Task>) -> Vec<Task> {
         let look = |mut task: Task| async move {

@@ -227,3 +227,21 @@ async fn an_offer_that_outlasts_its_discoverer_is_proved_by_its_lines_and_by_not
     let cases = [(false, false), (true, false), (false, true), (true, true)];
     assert_eq!(join_all(cases.map(is_a_gap)).await, [false, false, true, true]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_is_cut_out_of_a_log_too_large_for_its_listing_to_read_is_a_gap() {
+    let start = String::from_iter((0..17_000).map(|it| format!("line {it} {}\n", "x".repeat(4_000))));
+    for (end, gaps) in [("another line\nand more\n", 1), ("last\nand more\n", 0)] {
+        let (mut cluster, folder) = (with_idle_discoverer(|_| {}).await, tempfile::tempdir().unwrap());
+        let log = folder.path().join("app.log");
+        land(&log, format!("{start}last\n"));
+        add_folder(&cluster, folder.path()).await;
+        let has_glimpse = |note: &[u8]| String::from_utf8_lossy(note).contains("samples");
+        let catalog = &cluster.node().catalog;
+        eventually(async || catalog.latest().registers("waiting/").any(|(_, it)| has_glimpse(&it.value)))
+            .await;
+        cluster.kill(0);
+        write_at(&log, start.len(), end);
+        assert_eq!(once_indexed(&mut cluster).await, (1, gaps), "{end}");
+    }
+}
