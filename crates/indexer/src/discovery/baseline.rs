@@ -356,7 +356,9 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
             .indexes
             .extend(page.files.iter().filter_map(ListedFile::folder_if_index_head).map(str::to_owned));
         for file in page.files {
-            newest.written_by = newest.written_by.max(Some(file.version.written_by()));
+            // A local file can be given any date.
+            let landed_by = file.version.etag.inode().map(|_| file.landed_by);
+            newest.written_by = newest.written_by.max(Some(file.version.written_by())).max(landed_by);
             let print = file.fingerprint_under_any_name();
             newest.files.insert((file.version.modified, file.key, file.version.size, print));
             if newest.files.len() > OldLogs::MOST

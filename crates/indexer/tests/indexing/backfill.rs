@@ -156,3 +156,15 @@ async fn a_backfill_that_is_recorded_too_late_does_not_follow_a_wait() {
     assert!(catalog.commit(Backfill::of_files_landed_by(source.added_at).set("logs", None)).await.is_err());
     assert!(gap(&cluster, &source).await.is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_reaches_to_when_local_files_landed_whatever_their_dates() {
+    let (mut cluster, folder) = (Cluster::of(0).await, tempfile::tempdir().unwrap());
+    cluster.add_node(|config| config.threads = 0).await;
+    std::fs::write(folder.path().join("a"), lines(3)).unwrap();
+    let file = std::fs::File::open(folder.path().join("a")).unwrap();
+    file.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(315_532_800)).unwrap();
+    let url = folder.path().to_str().unwrap();
+    let source = cluster.node().indexer.add_source("logs", url, Default::default()).await.unwrap();
+    assert!(gap(&cluster, &source).await.contains(source.added_at));
+}
