@@ -6,6 +6,7 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/discovery/reconcile/hourly_logs.rs:92.
 
-**It stands.** No fix has been tried.
+**It stands.** It is narrower now. The longer blob is taken only if it would have had the listed size with fewer of its records, and any other leaves a gap. `a_flow_log_that_changes_just_before_a_fetch_is_a_gap_only_if_it_has_not_grown` shows that.
+In the script the first three new records are exactly as long as the three that they replace, so Spoor is given what growth would give it. To call that a gap would fail every flow log that grows between its listing and its fetch: [26 of 200](../append-blobs.md#a-flow-log-that-grew-before-it-was-fetched) in one run.
 
 **Test.** `known_issue_flow_log_replaced_before_its_fetch_leaves_no_gap`, which is expected to fail.
