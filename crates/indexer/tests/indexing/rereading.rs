@@ -9,6 +9,7 @@ use object_store::ObjectStoreExt;
 use spoor_alerts::RuleFile;
 use spoor_catalog::Command;
 use spoor_model::{CopyPolicy, Overwrites, SourceSettings, TimeRange, Timestamp};
+use spoor_store::testing::Faults;
 
 use crate::cluster::{Cluster, LOGS};
 use crate::copies::of_old_release;
@@ -410,5 +411,44 @@ async fn a_mistaken_line_end_can_be_undone_for_a_copy_of_prose() {
     for (end, records) in [(Some(spoor_model::LineEnd::Nul), 1), (None, 3)] {
         let after = reindex_with(&cluster, |it| (it.retention_days, it.read.line_end) = (Some(7), end)).await;
         assert_eq!(after.records, records);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_that_is_denied_when_its_encoding_is_corrected_is_kept_until_it_can_be_fetched() {
+    let cluster = Cluster::of(1).await;
+    let rule = RuleFile { name: "rule.yml".into(), text: "id: yes\nquery: да\n".into() };
+    cluster.node().alerts.rules().add(vec![rule]).await.unwrap();
+    with_copies(&cluster).await;
+    reindex_with(&cluster, |it| it.read.encoding = Some("windows-1252".into())).await;
+    cluster.put("app.log", *b"2026-03-01T10:00:00Z \xe4\xe0\n").await;
+    cluster.settle().await;
+    cluster.node().logs.set_faults(Faults { denies_reads: true, ..Faults::default() });
+    assert_eq!(
+        reindex_with(&cluster, |it| it.read.encoding = Some("windows-1251".into())).await.files_kept,
+        1
+    );
+    cluster.node().logs.set_faults(Faults::default());
+    assert_eq!(totals(&cluster).await.files_kept, 0);
+    assert_eq!(alerts(&cluster).await, ["old: 2026-03-01T10:00:00Z да"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_that_slid_before_a_restore_repeats_no_alert_of_an_earlier_zone() {
+    let export = |minutes: Range<u32>| evil(minutes).replace("Z ", " ");
+    for zone in ["Asia/Tokyo", "America/Chicago"] {
+        let mut cluster = Cluster::of(1).await;
+        cluster.add_rule("evil").await;
+        with_copies(&cluster).await;
+        cluster.put("export", export(0..6)).await;
+        cluster.settle().await;
+        reindex_with(&cluster, |it| it.read.timezone = Some(zone.into())).await;
+        cluster.kill(0);
+        cluster.add_node(|config| config.threads = 0).await;
+        cluster.put("export", export(2..8)).await;
+        cluster.lose_all_segments().await;
+        cluster.add_node(|_| {}).await;
+        cluster.settle().await;
+        assert_eq!(alerts(&cluster).await, Vec::from_iter(export(0..8).lines()), "{zone}");
     }
 }

@@ -9,6 +9,7 @@ use spoor_records::{Block, BlockReader, Parser, is_asides, own_numbers, own_reco
 use spoor_segment::{Candidate, Sidecar};
 use spoor_store::{OldVersion, ReadError, Reader};
 
+use super::comparison::ZONES_APART;
 use super::lines::{Equality, Line};
 use super::plan::add_matches_of;
 use super::prints::Print;
@@ -121,7 +122,13 @@ pub(super) async fn in_alerts(context: &Context<'_>, entry: &FileEntry) -> Resul
     add_matches_of(context.ledger, entry, &mut lineage).await.map_err(unavailable)?;
     let recorded = context.node.rules.recorded(&[lineage], former_names).await.map_err(unavailable)?;
     // It may list the batches of texts that it took only some lines from.
-    let times = Some(entry.time()).filter(|_| !entry.stated().is_empty()).unwrap_or(TimeRange::ALL);
+    let mut times = Some(entry.time()).filter(|_| !entry.stated().is_empty()).unwrap_or(TimeRange::ALL);
+    // An alert keeps the time that its line had in the zone of then.
+    let snapshot = context.ledger.snapshot();
+    let zone = snapshot.source(entry.file.source).and_then(|it| it.source.settings.read.timezone.as_ref());
+    if snapshot.earlier_read_settings(entry.file.source).iter().any(|it| it.timezone.as_ref() != zone) {
+        times = TimeRange { from: times.from.minus(ZONES_APART), to: times.to.plus(ZONES_APART) };
+    }
     let lines = recorded
         .iter()
         .flat_map(|it| &it.lines)
