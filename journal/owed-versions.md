@@ -22,7 +22,7 @@ These were weighed by reading. Only the chosen ones were built, and none was tim
 | | Its bytes | An undated state that returns would never be read |
 | | Both | Chosen. After the last verdict the ID decides, and behind it either will do |
 | Where does the rule start? | At the upgrade, for all sources | A source that leaves `--overwrites replace`, or takes keys back from another, would read all their old versions |
-| | At a time stored with each source, which its settings reset | Chosen. Before that time, the order of the versions decides, as it did |
+| | At a time stored with each source, which only [some changes](bugs/reindex_forgives_unlisted_version.md) reset | Chosen. Before that time, the order of the versions decides, as it did |
 | How is a version read that stands behind the last? | As an entry apart | It would be compared with nothing, so a sliding export would double |
 | | As its key's next version, and then the present one again | Chosen. It needs no new evidence. If the present one states no times, its lines show twice |
 | What follows a denial? | The job's count of troubles | That count belongs to one offer, and a key that changes every second might never reach it |

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: indexer/src/pipeline/identity/earlier_times.rs reads first times from the rows of a giver, which a dismissed one has lost (by reading).
 
-**It stands.** No fix has been tried.
+**It stands.** No fix has been tried. The replaced version's memory would have to keep its lines' first times, or its copy take the lines over before it is replaced.
 
-**Test.** `known_issue_copytruncate_under_replace_dates_lines_anew`, which is expected to fail.
+**Test.** `known_issue_it_does_in_the_copy_of_a_log_that_is_emptied_under_replace`, which is expected to fail.

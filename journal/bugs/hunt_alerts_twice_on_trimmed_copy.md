@@ -8,4 +8,4 @@
 
 **It stands.** No fix has been tried.
 
-**Test.** `known_issue_hunt_alerts_twice_on_trimmed_copy`, which is expected to fail.
+**Test.** `known_issue_a_hunt_alerts_once_on_a_line_that_a_trimmed_log_shares_with_its_copy`, which is expected to fail.

@@ -4,8 +4,8 @@
 
 **How it showed.** A state file with no time says "auditing disabled" when its source is added. It changes, and later says so again. Spoor records that as a new match, but as a historical one, so it is never sent. That breaks P38 and the brief's fourth promise. In the control the first text lands just after `source add`.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/discovery/baseline.rs:reason_for and names: the baseline knows an object by key, ETag and size only, for ever (reconcile.rs:tasks, last arm).
+**Cause.** The list of a source's old files knows an object by its key, ETag and size, and was believed for ever.
 
-**It stands.** No fix has been tried.
+**Fix.** An object that has overwritten other bytes since its source was added is new, whatever that list says.
 
-**Test.** `known_issue_new_event_with_old_bytes_never_pages`, which is expected to fail.
+**Test.** `a_state_that_was_history_pages_when_it_returns`.

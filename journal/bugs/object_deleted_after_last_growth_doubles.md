@@ -9,10 +9,8 @@
 **Fix.** The listing of versions, which the job already has, says which came first. If the key was deleted after the chosen version, and neither a delete marker nor an empty version lies between that and the last one judged, the comparison takes the text as not gone. That holds for growing JSON documents too.
 It takes a marker after the version, and not just none before it, because a bucket whose versioning is suspended overwrites its marker with the next upload.
 
-S3 dates to the second. A marker that is its key's latest has come after every version. Any other of the same second as one of the two versions counts as between them, since that shows lines twice rather than lose any.
+[The converse](key_written_again_between_listings_loses_lines.md) was mended later, and with it the order of a marker and a version of one second.
 
-**What stands.** The converse is as it was. If a key is deleted and written again before any listing sees that, a new text that starts with the old one goes on from it, marker or not. Undated versions of 1, 2 and 3 lines, a deletion, and one of 4 lines show 4 lines, where a watched key would show 7.
-
-**Test.** `undated_versions_go_on_from_each_other_unless_a_deletion_or_an_empty_one_is_between_on_minio`, and `the_marker_that_a_key_ends_with_is_between_none_of_its_versions`.
+**Test.** `undated_versions_go_on_from_each_other_unless_a_deletion_or_an_empty_one_is_between_on_minio`, and `a_marker_is_between_two_versions_by_its_date_and_within_a_second_by_its_place`.
 
 **Cost.** Such a version may be compared twice. It was not timed.

@@ -28,12 +28,21 @@ pub(crate) async fn leave(node: &Node, source: &Source, after: Seq) -> Result<Se
     for pair in divisions(node, ledger.snapshot()).into_iter().filter(shares).chain(pairs) {
         let mut groups = ledger.entries(source.id, (Unbounded, Unbounded)).try_chunks(FILES_PER_COMMIT);
         while let Some(mut entries) = groups.try_next().await.map_err(|failed| failed.1)? {
-            entries.retain(|entry| entry.is_listed() || entry.outcome == FileOutcome::Expired);
+            entries.retain(|entry| {
+                entry.is_listed() || entry.outcome == FileOutcome::Expired || is_verdict(entry)
+            });
             entries.retain(|entry| entry.seq > after);
             commit(node, source, pair, entries).await?;
         }
     }
     Ok(ledger.snapshot().seq())
+}
+
+/// Of an object whose lines were erased or have moved. Its bucket may keep that version, which must not be taken for unread.
+fn is_verdict(entry: &FileEntry) -> bool {
+    entry.outcome == FileOutcome::Forgotten
+        && entry.file.version.etag.inode().is_none()
+        && !entry.is_displaced()
 }
 
 async fn commit(
@@ -79,7 +88,14 @@ async fn memory(
             return Ok(None);
         }
     }
-    let Some(stream) = entry.facts.stream.clone().filter(|it| !it.is_rest) else { return Ok(None) };
+    let stream = entry.facts.stream.clone().filter(|it| !it.is_rest);
+    let is_news = match is_verdict(&entry) {
+        true => held.as_ref().is_none_or(|it| it.file.version.modified <= entry.file.version.modified),
+        false => stream.is_some(),
+    };
+    if !is_news {
+        return Ok(None);
+    }
     let file = FileRef {
         id: entry.file.id.again(node.environment.random()),
         source: heir,
@@ -92,7 +108,7 @@ async fn memory(
         facts: FileFacts {
             // That of no settings, so rules that only read the other source judge the old lines, as history.
             reading: Reading { settings: 0, ..entry.facts.reading },
-            stream: Some(Stream {
+            stream: stream.map(|stream| Stream {
                 alerted_as: names_from_outside(&source.name, &entry),
                 origin: None,
                 ..stream

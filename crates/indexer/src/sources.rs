@@ -15,7 +15,7 @@ use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
 use crate::pipeline::OldLogs;
 use crate::placement::{check_is_apart, check_is_folder, check_settings, sources_near};
-use crate::versions::kept::{owe_from, register_name as versioning_register};
+use crate::versions::kept::{end_if_replacing, owe_from, register_name as versioning_register};
 use crate::versions::states::OldVersions;
 use crate::{Error, Indexer, bequest, former_index};
 
@@ -142,9 +142,10 @@ impl Indexer {
             keep_kinds_apart(&snapshot, &source, &mut settings);
             former_index::keep_excluded(&self.node, &source, &mut settings).await?;
             self.check_change(&snapshot, &source, &settings).await?;
-            let backfills = backfill::begun_by_change(&self.node, &snapshot, &source, Some(&settings));
+            let mut others = backfill::begun_by_change(&self.node, &snapshot, &source, Some(&settings));
+            others.extend(end_if_replacing(&snapshot, source.id, &settings));
             let update = Command::UpdateSource { id: source.id, replaces: source.settings.into(), settings };
-            match catalog.commit(together(update, backfills)).await {
+            match catalog.commit(together(update, others)).await {
                 Ok(_) => return Ok(named(&catalog.latest(), name)?),
                 Err(CommitError::Refused(Refusal::SourceChanged(_) | Refusal::RegisterChanged(_))) => {}
                 Err(error) => return Err(Error::from(error).into()),

@@ -80,6 +80,12 @@ impl Tag {
         matches!(self, Self::AppendBlob { .. })
     }
 
+    /// Azure's ETags, such as `0x8DF1C2B3A4D5E60`, say only when a blob was written. Two blobs with other bytes can share one.
+    pub fn is_of_blob(&self) -> bool {
+        self.is_of_append_blob()
+            || matches!(self, Self::Object(etag) if etag.trim_matches('"').starts_with("0x"))
+    }
+
     /// S3 tags an object that was uploaded in parts as `hash-3`, and dates it by when its upload began.
     pub fn is_of_multipart_upload(&self) -> bool {
         matches!(self, Self::Object(etag) if etag.contains('-'))

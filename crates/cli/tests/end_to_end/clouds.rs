@@ -3,6 +3,7 @@
 mod append_blobs;
 mod azure;
 mod google;
+mod growing_objects;
 mod identities;
 
 use std::ops::Range;
@@ -58,14 +59,14 @@ async fn start_user(
 }
 
 /// On loopback. Gives its URL.
-async fn serve(router: axum::Router) -> (String, AbortOnDropHandle<std::io::Result<()>>) {
+pub async fn serve(router: axum::Router) -> (String, AbortOnDropHandle<std::io::Result<()>>) {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     (url, AbortOnDropHandle::new(tokio::spawn(axum::serve(listener, router).into_future())))
 }
 
 /// For a proxy. The reply's body may be replaced.
-async fn pass_on(origin: &str, request: Request) -> Response {
+pub async fn pass_on(origin: &str, request: Request) -> Response {
     let (head, body) = request.into_parts();
     let mut request = Request::from_parts(head, axum::body::to_bytes(body, usize::MAX).await.unwrap().into());
     *request.uri_mut() = format!("{origin}{}", request.uri()).parse().unwrap();

@@ -95,3 +95,18 @@ async fn it_does_when_it_moves_in_a_file_whose_versions_are_merged() {
     }
     log.assert_hours(&[("first", 90), ("second", 91), ("third", 92), ("fourth", 93)]).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the README describes it"]
+async fn known_issue_it_does_in_the_copy_of_a_log_that_is_emptied_under_replace() {
+    let log = Log::new().await;
+    log.user.ok(&["source", "set", "logs", "--overwrites=replace"]).await;
+    log.land("app.log", b"first\n", 90).await;
+    log.land("app.log", b"first\nsecond\n", 91).await;
+    log.land("app.log.1", b"first\nsecond\n", 92).await;
+    fs::write(log.user.path("logs/app.log"), "").unwrap();
+    for _ in 0..2 {
+        log.user.cluster.wait_until_indexed().await.unwrap();
+    }
+    log.assert_hours(&[("first", 90), ("second", 91)]).await;
+}

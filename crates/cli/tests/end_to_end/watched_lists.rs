@@ -176,3 +176,20 @@ async fn a_limited_token_learns_nothing_of_other_sources_from_a_hunt() {
         assert_eq!([list.get("hunt").is_some(), list.get("sources").is_some()], [sees; 2]);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the README describes it"]
+async fn known_issue_a_hunt_alerts_once_on_a_line_that_a_trimmed_log_shares_with_its_copy() {
+    let user = User::replacing().await;
+    let log = |seconds: std::ops::Range<u32>| {
+        String::from_iter(seconds.map(|it| format!("2026-03-01T10:00:0{it}Z call from 10.0.0.{it}\n")))
+    };
+    user.land("app.log", log(0..8)).await;
+    user.land("app.log.1", log(0..8)).await;
+    std::fs::write(user.path("logs/app.log"), log(4..9)).unwrap();
+    for _ in 0..2 {
+        user.cluster.wait_until_indexed().await.unwrap();
+    }
+    user.add_list("feed.txt", "10.0.0.5\n", &FOR_YEARS).await;
+    assert_eq!(user.alerts("list/feed", 1).await.len(), 1);
+}

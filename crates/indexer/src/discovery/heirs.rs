@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use super::page::content_hash;
 use crate::task::Task;
+use crate::versions::fingerprint::bytes_hash;
 
 /// The last key that was found with each version.
 #[derive(Default)]
@@ -13,20 +13,20 @@ pub(super) struct Heirs(HashMap<u64, Arc<str>>);
 impl Heirs {
     /// Gives the other key that it may have been moved from.
     pub fn add(&mut self, task: &Task) -> Option<Arc<str>> {
-        self.0.insert(content_hash(&task.version), task.key.clone()).filter(|key| *key != task.key)
+        self.0.insert(bytes_hash(&task.key, &task.version), task.key.clone()).filter(|key| *key != task.key)
     }
 
     pub fn key_of(&self, task: &Task) -> Option<&Arc<str>> {
-        self.0.get(&content_hash(&task.version))
+        self.0.get(&bytes_hash(&task.key, &task.version))
     }
 
     pub fn has(&self, task: &Task) -> bool {
-        self.0.contains_key(&content_hash(&task.version))
+        self.0.contains_key(&bytes_hash(&task.key, &task.version))
     }
 
     pub fn remove(&mut self, task: &Task) {
-        if self.0.get(&content_hash(&task.version)) == Some(&task.key) {
-            self.0.remove(&content_hash(&task.version));
+        if self.0.get(&bytes_hash(&task.key, &task.version)) == Some(&task.key) {
+            self.0.remove(&bytes_hash(&task.key, &task.version));
         }
     }
 }

@@ -268,7 +268,7 @@ impl Reconciler {
         tasks.extend(duplicates.into_iter().chain(filled));
         let mut versions = match seen {
             Some(_) => Findings::default(),
-            None => self.look_at_versions(scan, through).await,
+            None => self.look_at_versions(scan, through, &tasks).await,
         };
         tasks.append(&mut versions.tasks);
         Ok(Scanned {
@@ -290,13 +290,15 @@ impl Reconciler {
     }
 
     /// Until a bucket is known to keep versions, it is asked only where files land, and a failure counts for nothing.
-    async fn look_at_versions(&self, scan: &Scan, through: Option<&str>) -> Findings {
+    async fn look_at_versions(&self, scan: &Scan, through: Option<&str>, found: &[Task]) -> Findings {
         let Some(kept) = KeptVersions::of(&self.node, &self.source) else { return Findings::default() };
         let is_on = kept.is_on() || self.has_seen_ids.load(Relaxed);
-        if !is_on && through.is_some() && scan.last_listing.is_none() {
+        // Reading an overwrite tells as much, and the next may take its place while this waits for an answer.
+        let is_about_to_show = scan.seen.is_some() && found.iter().any(|it| it.overwrites);
+        if !is_on && (is_about_to_show || (through.is_some() && scan.last_listing.is_none())) {
             return Findings::default();
         }
-        let look = Look { node: &self.node, kept, lister: &self.lister, logs: &self.reader, through };
+        let look = Look { node: &self.node, kept, is_on, lister: &self.lister, logs: &self.reader, through };
         let found = look.after(scan.versions_after.as_ref().unwrap_or(&scan.after)).await;
         if is_on || found.failure.is_none() {
             found
@@ -860,6 +862,10 @@ impl Reconciler {
                     Reason::Historical
                 }
                 None if (has_landed(&file) || self.has_only_new_files) && !self.baseline.names(&file) => {
+                    Reason::Fresh
+                }
+                // The list of old files knows only its bytes, and other bytes have been there since.
+                _ if overwrites && !self.is_local() && file.version.written_by() > self.source.added_at => {
                     Reason::Fresh
                 }
                 _ => self.baseline.reason_for(&file),

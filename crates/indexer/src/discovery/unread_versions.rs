@@ -23,6 +23,8 @@ const REQUESTS_AT_ONCE: usize = 32;
 pub(super) struct Look<'a> {
     pub node: &'a Node,
     pub kept: KeptVersions<'a>,
+    /// The bucket is known to keep versions.
+    pub is_on: bool,
     pub lister: &'a Lister,
     pub logs: &'a Reader,
     pub through: Option<&'a str>,
@@ -50,8 +52,13 @@ impl Look<'_> {
         match timeout(PATIENCE, self.go_on(&mut found)).await {
             Ok(Ok(())) => {}
             Err(_) if found.stopped_at.as_deref() != Some(key) => {}
-            // A role need not have the permission.
-            Ok(Err(ReadError::Denied(_))) => found.stopped_at = None,
+            // A role need not have the permission. What lands meanwhile is owed all the same, once it has.
+            Ok(Err(ReadError::Denied(_))) => {
+                found.stopped_at = None;
+                if let Some(note) = self.kept.note_listing(true).filter(|_| self.is_on) {
+                    let _ = timeout(PATIENCE, self.node.catalog.commit(note)).await;
+                }
+            }
             Ok(Err(error)) => found.failure = Some(format!("cannot list its versions: {error}")),
             Err(_) => found.failure = Some("the listing of its versions timed out".into()),
         }

@@ -91,7 +91,9 @@ pub(super) async fn has_lines_of(
     let logs = &node.reader(Place::of(source)).map_err(|it| ReadError::Unavailable(it.to_string()))?;
     let (object, size) =
         (Object { scheduler: &node.config.scheduler, logs, key, version }, lost.version.size);
-    if version.same_content(&lost.version)
+    // A source within another knows a blob by the end of its key.
+    let may_be_its_key = has_its_name || (!is_here && (key.ends_with(&lost.key) || lost.key.ends_with(key)));
+    if (version.same_content(&lost.version) && (may_be_its_key || !version.etag.is_of_blob()))
         || (has_its_name && goes_on_from_kept((node, source), &object, &lost.version).await?)
     {
         return Ok(true);

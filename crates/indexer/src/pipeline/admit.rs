@@ -19,7 +19,7 @@ use spoor_store::{ReadError, object_path, version_of};
 
 use super::fetch::origin::Origin;
 use super::identity::past::{Line, Past};
-use super::identity::{Plan, Subject};
+use super::identity::{Plan, Predecessor, Subject};
 use super::local::file::explain;
 use super::local::filled::{is_filled_further, may_be_mapped};
 use super::local::folder::{Folder, Stat};
@@ -158,10 +158,9 @@ pub(super) struct Admitted {
     pub folder: Option<Folder>,
     pub plan: Plan,
     pub turn: Turn,
-    /// The unread versions of its key that it starts with, so that its verdict is theirs.
+    /// The unread versions of its key whose lines its verdict accounts for, as a rule since it starts with them.
     pub outgrown: Vec<FileVersion>,
-    /// As in [`Subject`].
-    pub overwritten: Option<FileVersion>,
+    pub predecessor: Option<Predecessor>,
     /// This much of its text was there when its source was added.
     pub historical_bytes: u64,
     /// Once reading it has shown that the text which it continues was cut into other records, how those were cut.
@@ -182,7 +181,7 @@ impl Admitted {
             folder: self.folder.clone(),
             exclusions: &self.exclusions,
             own: self.replaces.as_ref(),
-            overwritten: self.overwritten.as_ref(),
+            predecessor: self.predecessor.as_ref(),
             is_redone: item.is_redone,
             is_old: item.historical,
             is_open: item.is_open,
@@ -310,7 +309,7 @@ pub(super) async fn admit(
             plan,
             turn: Turn::Unknown,
             outgrown: Vec::new(),
-            overwritten: None,
+            predecessor: None,
             historical_bytes: 0,
             old_cuts: None,
             unfounded: Vec::new(),

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Command, RegisterUpdate, SEVENTH, Snapshot};
-use spoor_model::{FileVersion, Overwrites, Source, SourceId, Timestamp};
+use spoor_model::{FileVersion, Overwrites, Source, SourceId, SourceSettings, Timestamp};
 use spoor_store::{KeyHistory, Location, Provider, ReadError, Refusal, RefusalKind};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::owed::Judged;
-use crate::divisions::{Revision, revisions};
 use crate::node::{Node, Place};
 
 /// Holds a time. Earlier releases kept no entry of a file that was dismissed, so what they may have known must not come back.
@@ -21,9 +21,33 @@ const VERSIONS_BEHIND_LAST: usize = 1_000;
 struct Versioning {
     /// A listing has shown a version with an ID of its own.
     is_on: bool,
-    /// As in [`Judged`]. Under other `revisions`, versions may have been passed over on purpose, or been another source's.
+    /// As in [`Judged`]. It holds for as long as these [`terms`] do.
     clues_from: Timestamp,
-    revisions: Vec<Revision>,
+    terms: u64,
+}
+
+/// A hash of all that can let a version pass with no clue in this source: how far back it keeps lines, and how it divides its files
+/// with the sources in or around it. No other change may forgive what is owed. `None` if the source has changed already.
+fn terms(snapshot: &Snapshot, source: &Source) -> Option<u64> {
+    let own = snapshot.source(source.id).filter(|state| *state.source == *source)?;
+    let pairs = snapshot.nestings().into_iter().map(|pair| [pair.outer, pair.inner]);
+    let nested = pairs.filter(|pair| pair.iter().any(|it| it.source.id == source.id)).flatten();
+    let shares = nested.map(|it| (it.source.id, &it.source.settings.include, &it.source.settings.exclude));
+    Some(xxh3_64(&postcard::to_stdvec(&(own.bound_moved_back, Vec::from_iter(shares))).ok()?))
+}
+
+/// To be committed with new settings. Under `replace` versions are passed over on purpose, and must not be owed afterwards.
+pub(crate) fn end_if_replacing(
+    snapshot: &Snapshot,
+    source: SourceId,
+    new: &SourceSettings,
+) -> Option<Command> {
+    let name = register_name(source);
+    let stored = snapshot.register(&name).filter(|_| new.overwrites == Overwrites::Replace)?;
+    Some(Command::Transact {
+        registers: vec![RegisterUpdate::delete(name, stored.version)],
+        alerts: Vec::new(),
+    })
 }
 
 pub(crate) fn register_name(source: SourceId) -> String {
@@ -81,8 +105,8 @@ impl<'a> KeptVersions<'a> {
     }
 
     pub fn clues_from(&self) -> Timestamp {
-        let now = revisions(&self.node.catalog.latest(), self.source);
-        let stored = self.stored.as_ref().filter(|it| Some(&it.revisions) == now.as_ref());
+        let now = terms(&self.node.catalog.latest(), self.source);
+        let stored = self.stored.as_ref().filter(|it| Some(it.terms) == now);
         stored.map_or(Timestamp::MAX, |it| it.clues_from)
     }
 
@@ -101,8 +125,8 @@ impl<'a> KeptVersions<'a> {
         // An earlier verdict on a version of this very second may have left no clue, unless there has been none.
         let has_verdicts = snapshot.source(self.source.id)?.totals.last_published.is_some();
         let now = if has_verdicts { now } else { to_the_second(now) };
-        let revisions = revisions(&snapshot, self.source)?;
-        let value = serde_json::to_vec(&Versioning { is_on, clues_from: clues_from.min(now), revisions });
+        let terms = terms(&snapshot, self.source)?;
+        let value = serde_json::to_vec(&Versioning { is_on, clues_from: clues_from.min(now), terms });
         let name = register_name(self.source.id);
         let expected = snapshot.register(&name).map(|it| it.version);
         let registers = vec![RegisterUpdate::set(name, expected, value.ok()?)];

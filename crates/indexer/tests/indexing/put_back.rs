@@ -1,51 +1,50 @@
 //! An object that is overwritten, and whose first version turns up again.
 
+use futures::future::join_all;
+
 use crate::cluster::{Cluster, eventually};
 use crate::rereading::with_copies;
-use crate::streams::totals;
+use crate::streams::{alerts, totals};
 use crate::vanishing::proofs::Etags;
-
-#[tokio::test(flavor = "multi_thread")]
-async fn an_object_that_is_put_back_shows_and_alerts_its_line_once() {
-    for [first, second] in [
-        ["2026-03-01T10:00:00Z evil\n", "2026-03-01T10:00:05Z other\n"],
-        ["2026-03-01T10:00:00Z evil\n", "2026-03-01T10:00:00Z other\n"],
-        ["evil\n", "other\n"],
-    ] {
-        let mut cluster = Cluster::empty(Etags::Md5.bucket());
-        cluster.add_node(|_| {}).await;
-        cluster.add_rule("evil").await;
-        cluster.add_source().await;
-        for text in [first, second, first] {
-            cluster.put("a", text).await;
-            cluster.settle().await;
-        }
-        let totals = totals(&cluster).await;
-        let outcome = (totals.records, totals.files_failed, cluster.alerts().await.len());
-        assert_eq!(outcome, (2, 0, 1), "{first}{second}");
-    }
-}
 
 /// Text without a time may be a state that has come again, such as `auditing disabled`.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_copied_object_that_is_put_back_shows_its_line_once_if_that_states_a_time() {
-    for (first, second, shown) in [
+async fn an_object_that_is_put_back_shows_and_alerts_its_line_once_if_that_states_a_time() {
+    let histories = [
         ("2026-03-01T10:00:00Z evil\n", "2026-03-01T10:00:05Z other\n", 1),
         ("2026-03-01T10:00:00Z evil\n", "2026-03-01T10:00:00Z other\n", 1),
         ("evil\n", "other\n", 2),
-    ] {
-        let mut cluster = Cluster::empty(Etags::Md5.bucket());
+    ];
+    let sites = [Etags::Md5, Etags::Opaque].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    let play = async |((etags, is_copied), (first, second, shown)): ((Etags, bool), (&str, &str, u64))| {
+        let mut cluster = Cluster::empty(etags.bucket());
         cluster.add_node(|_| {}).await;
         cluster.add_rule("evil").await;
-        with_copies(&cluster).await;
+        let _source = if is_copied { with_copies(&cluster).await } else { cluster.add_source().await.id };
         for text in [first, second, first] {
             cluster.put("a", text).await;
             cluster.settle().await;
         }
         let totals = totals(&cluster).await;
         let outcome = (totals.records, totals.files_failed, cluster.alerts().await.len() as u64);
-        assert_eq!(outcome, (shown + 1, 0, shown), "{first}{second}");
+        assert_eq!(outcome, (shown + 1, 0, shown), "{etags:?}, copied: {is_copied}\n{first}{second}");
+    };
+    join_all(sites.flat_map(|site| histories.map(|it| (site, it))).map(play)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_state_that_was_history_pages_when_it_returns() {
+    let mut cluster = Cluster::empty(Etags::Md5.bucket());
+    cluster.add_node(|_| {}).await;
+    cluster.add_rule("evil").await;
+    cluster.put("a", "evil\n").await;
+    with_copies(&cluster).await;
+    for text in ["other\n", "evil\n"] {
+        cluster.settle().await;
+        cluster.put("a", text).await;
     }
+    cluster.settle().await;
+    assert_eq!(alerts(&cluster).await, ["evil", "old: evil"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -49,6 +49,9 @@ struct Marker {
     key: String,
     is_latest: bool,
     last_modified: jiff::Timestamp,
+    /// How many versions of its key stand before it in the page.
+    #[serde(skip)]
+    place: usize,
 }
 
 #[derive(Default)]
@@ -65,14 +68,30 @@ struct Page {
 pub struct KeyHistory {
     pub is_deleted: bool,
     pub newest_first: Vec<FileVersion>,
-    /// The dates of its delete markers.
-    pub deletions: Vec<Timestamp>,
+    pub deletions: Vec<Deletion>,
+}
+
+/// A delete marker.
+#[derive(Clone, Copy, Debug)]
+pub struct Deletion {
+    time: Timestamp,
+    /// How many of its key's versions are listed before it.
+    place: usize,
+}
+
+impl Deletion {
+    /// S3 dates to the second, so its order settles a tie. Not all servers list markers and versions in one order.
+    fn follows(self, (place, version): (usize, &FileVersion)) -> bool {
+        self.time > version.modified || (self.time == version.modified && self.place <= place)
+    }
 }
 
 impl KeyHistory {
+    /// Takes a page's markers before its versions.
     fn add(&mut self, marker: &Marker) {
         self.is_deleted |= marker.is_latest;
-        self.deletions.push(timestamp(marker.last_modified));
+        let place = if marker.is_latest { 0 } else { self.newest_first.len() + marker.place };
+        self.deletions.push(Deletion { time: timestamp(marker.last_modified), place });
     }
 
     /// Whether its bucket has been told to keep versions.
@@ -82,27 +101,35 @@ impl KeyHistory {
     }
 
     pub fn was_deleted_after(&self, version: &FileVersion) -> bool {
-        self.deletions.iter().any(|it| *it >= version.modified)
+        self.deletions.iter().any(|it| it.time >= version.modified)
     }
 
     /// Whether that one of its versions took the place of another, with no deletion between them.
     pub fn has_overwritten(&self, version: &FileVersion) -> bool {
-        let before = self.newest_first.iter().skip_while(|it| *it != version).nth(1);
-        before.is_some_and(|before| !self.may_be_deleted_between(before, version))
+        let mut since = self.down_from(version);
+        since
+            .next()
+            .zip(since.next())
+            .is_some_and(|(later, earlier)| !self.is_deleted_between(earlier, later))
     }
 
-    /// Whether the key held some text all the way from an upload of `earlier`'s bytes to that one of its versions.
-    pub fn is_unbroken(&self, earlier: &FileVersion, version: &FileVersion) -> bool {
-        let before = self.newest_first.iter().skip_while(|it| *it != version).skip(1);
-        let upload = before.take_while(|it| it.size > 0).find(|it| it.same_content(earlier));
-        upload.is_some_and(|upload| !self.may_be_deleted_between(upload, version))
+    /// Whether the key held some text all the way from an upload of `earlier`'s bytes to that one of its versions. `None` if no
+    /// such upload is listed before it.
+    pub fn is_unbroken(&self, earlier: &FileVersion, version: &FileVersion) -> Option<bool> {
+        let mut before = self.down_from(version);
+        let later = before.next()?;
+        let upload = before.find(|(_, it)| it.same_content(earlier))?;
+        let was_emptied = self.newest_first[later.0 + 1..=upload.0].iter().any(|it| it.size == 0);
+        Some(!was_emptied && !self.is_deleted_between(upload, later))
     }
 
-    /// S3 dates to the second, but a marker that is the latest has come after every version.
-    fn may_be_deleted_between(&self, earlier: &FileVersion, later: &FileVersion) -> bool {
-        let is_between = |time: &&Timestamp| (earlier.modified..=later.modified).contains(time);
-        let latest = self.deletions.iter().max().filter(|it| self.is_deleted && is_between(it));
-        self.deletions.iter().filter(is_between).count() > latest.iter().len()
+    /// That version and the older ones, with their places.
+    fn down_from<'a>(&'a self, version: &FileVersion) -> impl Iterator<Item = (usize, &'a FileVersion)> {
+        self.newest_first.iter().enumerate().skip_while(move |(_, it)| *it != version)
+    }
+
+    fn is_deleted_between(&self, earlier: (usize, &FileVersion), later: (usize, &FileVersion)) -> bool {
+        self.deletions.iter().any(|it| it.follows(earlier) && !it.follows(later))
     }
 }
 
@@ -156,10 +183,10 @@ impl Cloud {
         // That is the least key above all of the folder's.
         let last = page.next.map(|(key, _)| key).or(folder.map(|it| format!("{it}0")));
         let mut keys = BTreeMap::from_iter(last.clone().map(|key| (key, KeyHistory::default())));
+        page.markers.iter().for_each(|it| keys.entry(it.key.clone()).or_default().add(it));
         for (key, version) in page.versions {
             keys.entry(key).or_default().newest_first.push(version);
         }
-        page.markers.iter().for_each(|it| keys.entry(it.key.clone()).or_default().add(it));
         Ok((keys, last))
     }
 
@@ -225,7 +252,11 @@ fn read_page(body: &[u8]) -> Result<Page, Refusal> {
                 let id = Some(VersionId(it.version_id.into()));
                 page.versions.push((decode(it.key), FileVersion { id, ..version }));
             }
-            Part::DeleteMarker(it) => page.markers.push(Marker { key: decode(it.key), ..it }),
+            Part::DeleteMarker(it) => {
+                let key = decode(it.key);
+                let place = page.versions.iter().rev().take_while(|(name, _)| *name == key).count();
+                page.markers.push(Marker { key, place, ..it });
+            }
             Part::IsTruncated(it) => is_truncated = it,
             Part::NextKeyMarker(it) => last_key = decode(it),
             Part::NextVersionIdMarker(it) => last_id = it,
@@ -242,21 +273,43 @@ fn read_page(body: &[u8]) -> Result<Page, Refusal> {
 mod tests {
     use super::*;
 
+    /// Takes them newest first: a version's ETag or a dash for a marker, and then the second of its date.
+    fn history(parts: &str) -> KeyHistory {
+        let part = |(at, part): (usize, &str)| {
+            let (name, second) = part.split_at(1);
+            let common = format!("<Key>k</Key><LastModified>2026-03-01T10:00:0{second}Z</LastModified>");
+            match name {
+                "-" => format!("<DeleteMarker>{common}<IsLatest>{}</IsLatest></DeleteMarker>", at == 0),
+                _ => format!(
+                    "<Version>{common}<VersionId>{at}</VersionId><ETag>{name}</ETag><Size>1</Size></Version>"
+                ),
+            }
+        };
+        let parts = String::from_iter(parts.split(' ').enumerate().map(part));
+        let page = read_page(format!("<ListVersionsResult>{parts}</ListVersionsResult>").as_bytes()).unwrap();
+        let mut history = KeyHistory::default();
+        page.markers.iter().for_each(|it| history.add(it));
+        history.newest_first.extend(page.versions.into_iter().map(|(_, it)| it));
+        history
+    }
+
     #[test]
-    fn the_marker_that_a_key_ends_with_is_between_none_of_its_versions() {
-        let [first, second] =
-            [1, 2].map(|at| FileVersion::new(at.to_string(), 1, Timestamp::from_seconds(at)));
-        for (deletions, is_deleted, expected) in [
-            (&[2][..], true, true),
-            (&[0, 3], true, true),
-            (&[2], false, false),
-            (&[2, 2], true, false),
-            (&[1, 3], true, false),
+    fn a_marker_is_between_two_versions_by_its_date_and_within_a_second_by_its_place() {
+        for (parts, is_unbroken) in [
+            ("-2 b2 a1", true),
+            ("-3 b2 a1 -0", true),
+            ("b2 -2 a1", false),
+            ("-2 b2 -2 a1", false),
+            ("-3 b2 -1 a1", false),
+            ("b2 a1 -1", true),
+            ("b1 a1 -1", true),
+            ("b1 -1 a1", false),
+            ("b3 a1 -2", false),
         ] {
-            let deletions = Vec::from_iter(deletions.iter().copied().map(Timestamp::from_seconds));
-            let history =
-                KeyHistory { is_deleted, newest_first: vec![second.clone(), first.clone()], deletions };
-            assert_eq!(history.is_unbroken(&first, &second), expected, "{:?}", history.deletions);
+            let history = history(parts);
+            let [later, earlier] = &history.newest_first[..] else { panic!("{parts}") };
+            assert_eq!(history.is_unbroken(earlier, later), Some(is_unbroken), "{parts}");
+            assert_eq!(history.has_overwritten(later), is_unbroken, "{parts}");
         }
     }
 }

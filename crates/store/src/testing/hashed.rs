@@ -24,9 +24,15 @@ pub struct HashedStore {
     objects: Arc<InMemory>,
     /// By the ETags that `objects` gives.
     hashes: Arc<Mutex<HashMap<Option<String>, String>>>,
+    only_etag: Option<&'static str>,
 }
 
 impl HashedStore {
+    /// All its objects have one ETag, as Azure's blobs can that are written in one instant.
+    pub fn of_simultaneous_blobs() -> Self {
+        Self { only_etag: Some("0x8DF1C2B3A4D5E60"), ..Self::default() }
+    }
+
     async fn hashed(self, meta: ObjectMeta) -> Result<ObjectMeta> {
         Ok(ObjectMeta { e_tag: self.hashes.lock().await.get(&meta.e_tag).cloned(), ..meta })
     }
@@ -41,7 +47,8 @@ impl fmt::Display for HashedStore {
 #[async_trait]
 impl ObjectStore for HashedStore {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        let hash = format!("\"{}\"", hex::encode(Md5::digest(Bytes::from(payload.clone()))));
+        let hash = hex::encode(Md5::digest(Bytes::from(payload.clone())));
+        let hash = format!("\"{}\"", self.only_etag.unwrap_or(&hash));
         let mut hashes = self.hashes.lock().await;
         let receipt = self.objects.put_opts(location, payload, options).await?;
         hashes.insert(receipt.e_tag.clone(), hash.clone());

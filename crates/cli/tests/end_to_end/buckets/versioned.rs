@@ -1,5 +1,7 @@
 //! Searches of a MinIO bucket that keeps versions.
 
+mod owed;
+
 use std::io::Write;
 use std::ops::Range;
 
@@ -70,12 +72,12 @@ impl Site {
     }
 
     /// A policy does not bind MinIO's root, so this node signs nothing.
-    async fn anonymous_cluster(&self) -> (Cluster, tempfile::TempDir) {
+    async fn anonymous_cluster(&self, endpoint: &str) -> (Cluster, tempfile::TempDir) {
         let scratch = tempfile::tempdir().unwrap();
         let setup = Setup {
             spoor: env!("CARGO_BIN_EXE_spoor").into(),
             index: scratch.path().join("index").display().to_string(),
-            s3_endpoint: Some(self.minio.endpoint.clone()),
+            s3_endpoint: Some(endpoint.into()),
             node_args: vec!["--cores=2".into()],
             logs: scratch.path().into(),
         };
@@ -170,7 +172,7 @@ async fn a_reader_that_is_denied_versions_finds_current_lines_and_names_its_gaps
     let site = Site::new().await;
     site.turn_versioning_on().await;
     site.let_anyone_read(DENY_VERSIONS).await;
-    let (denied, _scratch) = site.anonymous_cluster().await;
+    let (denied, _scratch) = site.anonymous_cluster(&site.minio.endpoint).await;
     let search = async || {
         denied.wait_until_indexed().await.unwrap();
         let answer = denied.client(0).search("event").await.unwrap();
@@ -436,12 +438,16 @@ async fn a_log_that_is_moved_after_its_last_growth_is_shown_once_on_minio() {
 async fn undated_versions_go_on_from_each_other_unless_a_deletion_or_an_empty_one_is_between_on_minio() {
     let (mut site, deleted) = (site_with_a_rule().await, None);
     // Each key has one line at first. Then come the lengths of its unread versions, and how many lines must show.
-    let histories: [(&str, &[Option<usize>], usize); 5] = [
+    let histories: [(&str, &[Option<usize>], usize); 9] = [
         ("once.log", &[Some(3), deleted], 3),
         ("thrice.log", &[Some(2), Some(3), Some(4), deleted], 4),
         ("list.json", &[Some(2), Some(3), deleted], 3),
         ("anew.log", &[deleted, Some(2), Some(3), deleted], 1 + 3),
         ("emptied.log", &[Some(0), Some(2), deleted], 1 + 2),
+        ("rewritten.log", &[deleted, Some(2)], 1 + 2),
+        ("rewritten.json", &[deleted, Some(2)], 1 + 2),
+        ("refilled.log", &[Some(0), Some(2)], 1 + 2),
+        ("late.log", &[Some(2), deleted, Some(3)], 2 + 3),
     ];
     let logs = site.logs.clone();
     let write = async |name: &str, length: Option<usize>| {
@@ -514,7 +520,7 @@ async fn a_version_that_is_denied_is_a_gap_until_it_is_read_behind_its_successor
     let site = Site::new().await;
     site.turn_versioning_on().await;
     site.let_anyone_read(&[LIST_VERSIONS, DENY_VERSIONS].concat()).await;
-    let (cluster, scratch) = site.anonymous_cluster().await;
+    let (cluster, scratch) = site.anonymous_cluster(&site.minio.endpoint).await;
     let reader = User { cluster, scratch };
     let search = async || {
         let _ = reader.cluster.wait_until_indexed().await;

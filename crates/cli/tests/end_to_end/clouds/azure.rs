@@ -1,6 +1,7 @@
 //! Logs, an index and a backup in Azurite.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use axum::extract::{Request, State};
@@ -160,8 +161,8 @@ async fn a_block_blob_that_gains_records_inside_its_brackets_shows_and_judges_ea
 const FLOW_LOG: &str = "logs/h=10/PT1H.json";
 
 /// As Network Watcher writes it: a block for the head, one for each minute, and one for the closing brackets.
-async fn write_flow_log(azure: &Azurite, minutes: u32) {
-    let records = (0..minutes).map(|n| [if n > 0 { "," } else { "" }, &line(n)].concat());
+async fn write_flow_log(azure: &Azurite, minutes: Range<u32>) {
+    let records = minutes.clone().map(|n| [if n > minutes.start { "," } else { "" }, &line(n)].concat());
     let blocks = [r#"{"records":["#.into()].into_iter().chain(records).chain(["]}".into()]);
     let mut list = String::new();
     for (n, block) in blocks.enumerate() {
@@ -176,7 +177,11 @@ async fn write_flow_log(azure: &Azurite, minutes: u32) {
 #[ignore = "needs SPOOR_TEST_AZURITE"]
 async fn a_flow_log_that_changes_just_before_a_fetch_is_a_gap_only_if_it_has_not_grown() {
     // The minutes that it has when it is listed, and from each of its first fetches on.
-    for (versions, status) in [(&[1, 2, 3, 3, 4][..], "complete"), (&[2, 1], "partial")] {
+    for (versions, status) in [
+        (&[0..1, 0..2, 0..3, 0..3, 0..4][..], "complete"),
+        (&[0..2, 0..1], "partial"),
+        (&[0..2, 100..105], "partial"),
+    ] {
         let scratch = tempfile::tempdir().unwrap();
         let azure = Arc::new(start_azurite(scratch.path()).await);
         let due = Arc::new(tokio::sync::Mutex::new(versions.windows(2)));
@@ -185,19 +190,19 @@ async fn a_flow_log_that_changes_just_before_a_fetch_is_a_gap_only_if_it_has_not
             let mut due = due.lock().await;
             if request.method() == "GET"
                 && request.uri().path().ends_with("PT1H.json")
-                && let Some(&[before, minutes]) = due.next()
+                && let Some([before, minutes]) = due.next()
                 && before != minutes
             {
-                write_flow_log(&writer, minutes).await;
+                write_flow_log(&writer, minutes.clone()).await;
             }
             pass_on(&writer.origin, request).await
         };
         let (origin, _proxy) = serve(axum::Router::new().fallback(write_first)).await;
         let user = start_user(None, None, &Azurite::variables(&origin)).await;
         user.ok(&["source", "add", "flows", "az://logs"]).await;
-        write_flow_log(&azure, versions[0]).await;
+        write_flow_log(&azure, versions[0].clone()).await;
         let answer = async || user.cluster.client(0).search("event").await.unwrap();
-        let minutes = versions[versions.len() - 1] as usize;
+        let minutes = versions[versions.len() - 1].len();
         eventually("its last version", async || answer().await.lines.len() == minutes).await;
         user.run(&["status", "--wait"]).await;
         assert_eq!(answer().await.summary.status, status, "{versions:?}");
@@ -245,4 +250,20 @@ async fn a_hierarchical_namespace_is_refused_for_logs_and_for_a_new_index() {
     let node = spoor_lab::harness::Process::spawn(node, &user.path("refused.log")).unwrap();
     eventually("the node to end", async || !node.is_running()).await;
     assert!(node.log_tail().contains("hierarchical namespace"), "{}", node.log_tail());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn a_flow_log_that_grows_while_its_folder_gets_a_source_is_shown_once() {
+    let scratch = tempfile::tempdir().unwrap();
+    let azure = start_azurite(scratch.path()).await;
+    let user = start_user(None, None, &Azurite::variables(&azure.origin)).await;
+    user.ok(&["source", "add", "all", "az://logs"]).await;
+    write_flow_log(&azure, 0..1).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    user.ok(&["source", "set", "all", "--exclude=h=10/*"]).await;
+    write_flow_log(&azure, 0..2).await;
+    user.ok(&["source", "add", "flows", "az://logs/h=10"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    assert_finds(&user, 0..2).await;
 }

@@ -16,7 +16,7 @@ use spoor_net::Services;
 
 use super::{AMENDMENTS_PER_COMMIT, REQUESTS_AT_ONCE, Reconciler, is_done, text};
 use crate::discovery::lister::Lister;
-use crate::discovery::page::{ListedFile, content_hash, fingerprint};
+use crate::discovery::page::{ListedFile, fingerprint};
 use crate::discovery::pending::Lost;
 use crate::discovery::remote::{Order, order};
 use crate::divisions::Takers;
@@ -27,10 +27,13 @@ use crate::moves::objects::{self, Whereabouts};
 use crate::node::{Node, Place};
 use crate::pipeline::{Holder, Known, Sought, is_read_as_file, is_read_as_version, look_for, may_be_mapped};
 use crate::task::{Reason, Task};
-use crate::versions::fingerprint::displaced_gap;
+use crate::versions::fingerprint::{bytes_hash, displaced_gap};
 use crate::views::serve_view;
 
 const WHEREABOUTS: &str = "views.whereabouts.6";
+/// One that is overwritten while it is asked for a lost version's lines proves nothing, so the next is asked. After so many the
+/// gap is recorded, and [`moves`](crate::moves) goes on with the search.
+const SUCCESSORS_ASKED: usize = 8;
 
 /// What its own key shows of a version that has gone.
 enum Fate {
@@ -321,7 +324,7 @@ impl Reconciler {
 
     /// Leaves out the files that were read under another name. logrotate renames a generation before it deletes it.
     pub async fn never_read(&self, mut tasks: Vec<Task>) -> Result<Vec<Task>, String> {
-        let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| content_hash(&task.version)));
+        let mut unread = BTreeSet::from_iter(tasks.iter().map(|task| bytes_hash(&task.key, &task.version)));
         // A log is read as it is by then, which may be longer than it was found.
         let mut by_inode = HashMap::<_, Vec<_>>::new();
         for task in tasks.iter().filter(|_| self.is_local()) {
@@ -338,18 +341,18 @@ impl Reconciler {
             let is_read =
                 |it: &&Task| is_read_as_version((&it.key, &it.version, it.glimpse.as_deref()), &entry);
             if (is_whole && same_version.all(is_read)) || (self.is_local() && entry.went_unread()) {
-                unread.remove(&content_hash(version));
+                unread.remove(&bytes_hash(entry.name(), version));
             }
             for task in same_file.iter().filter(|it| is_read_as_file(it, &entry)) {
-                unread.remove(&content_hash(&task.version));
+                unread.remove(&bytes_hash(&task.key, &task.version));
             }
         }
         tasks.retain(|task| {
             task.version.etag == Tag::Unknown
                 || match self.is_local() {
                     // One file may have waited under several names.
-                    true => unread.remove(&content_hash(&task.version)),
-                    false => unread.contains(&content_hash(&task.version)),
+                    true => unread.remove(&bytes_hash(&task.key, &task.version)),
+                    false => unread.contains(&bytes_hash(&task.key, &task.version)),
                 }
         });
         Ok(tasks)
@@ -374,7 +377,7 @@ impl Reconciler {
             let gap = self.gap_with_glimpse(&task, &account);
             return Ok(gap.map_or(Fate::AccountedFor, |gap| Fate::Unknown(task, gap.into(), entry_id)));
         }
-        let present = self.current_version(key.to_string()).await?.map(|it| it.version);
+        let mut present = self.current_version(key.to_string()).await?.map(|it| it.version);
         let is_overwritten = is_ousted
             || present.is_some()
             || (!self.is_local() && entry.as_ref().is_some_and(|it| has_overwritten(it, &task)));
@@ -391,32 +394,49 @@ impl Reconciler {
             return Ok(Fate::InTwin(Task { key, version: twin.version, reason: Reason::Doubtful, ..task }));
         }
         if is_overwritten && !self.is_local() {
-            let of = |version| FileRef { id: FileId(0), source: task.source, key: key.to_string(), version };
-            let glimpse = task.glimpse.as_deref().cloned();
-            // The proof may be all that is ever fetched of the present version, so its own lines are noted first.
-            let is_unread = |now: &_| entry.as_ref().is_none_or(|it| !it.file.version.same_content(now));
-            let unread = present.iter().filter(|now| glimpse.is_some() && is_unread(now));
-            let unread = unread.map(|now| Task::of(of(now.clone()), Reason::Fresh)).collect();
-            let seen = self.look_at_objects(unread).await.pop().and_then(|it| it.glimpse);
-            let lost = objects::Lost { file: of(version.clone()), glimpse, was_overwritten: true };
-            match objects::whereabouts(&self.node, ledger, &self.source, &lost, present)
-                .await
-                .map_err(text)?
-            {
-                Whereabouts::InLedger => return Ok(Fate::AccountedFor),
-                Whereabouts::InPresent(now) => {
-                    let found_by = ledger.snapshot().seq();
-                    return Ok(Fate::InTwin(Task {
-                        found_by,
-                        glimpse: seen,
-                        ..Task::of(of(now), Reason::Fresh)
-                    }));
+            for _ in 0..SUCCESSORS_ASKED {
+                if let Some(fate) = self.in_successor(ledger, &task, entry.as_ref(), present.clone()).await? {
+                    return Ok(fate);
                 }
-                Whereabouts::Unknown => {}
+                let now = self.current_version(key.to_string()).await?.map(|it| it.version);
+                if std::mem::replace(&mut present, now) == present {
+                    break;
+                }
             }
         }
         let gap = self.gap_of(&task, entry, is_overwritten);
         Ok(Fate::Unknown(task, gap.into(), entry_id))
+    }
+
+    /// `None` unless another version of an overwritten object is proved to have its lines.
+    async fn in_successor(
+        &self,
+        ledger: &Ledger,
+        task: &Task,
+        entry: Option<&FileEntry>,
+        present: Option<FileVersion>,
+    ) -> Result<Option<Fate>, String> {
+        let of = |version| FileRef { id: FileId(0), source: task.source, key: task.key.to_string(), version };
+        let glimpse = task.glimpse.as_deref().cloned();
+        // The proof may be all that is ever fetched of the present version, so its own lines are noted first.
+        let is_unread = |now: &_| entry.is_none_or(|it| !it.file.version.same_content(now));
+        let unread = present.iter().filter(|now| glimpse.is_some() && is_unread(now));
+        let unread = unread.map(|now| Task::of(of(now.clone()), Reason::Fresh)).collect();
+        let seen = self.look_at_objects(unread).await.pop().and_then(|it| it.glimpse);
+        let lost = objects::Lost { file: of(task.version.clone()), glimpse, was_overwritten: true };
+        Ok(
+            match objects::whereabouts(&self.node, ledger, &self.source, &lost, present)
+                .await
+                .map_err(text)?
+            {
+                Whereabouts::InLedger => Some(Fate::AccountedFor),
+                Whereabouts::InPresent(now) => {
+                    let found_by = ledger.snapshot().seq();
+                    Some(Fate::InTwin(Task { found_by, glimpse: seen, ..Task::of(of(now), Reason::Fresh) }))
+                }
+                Whereabouts::Unknown => None,
+            },
+        )
     }
 
     /// For an object whose lines are told of only once it is a gap. The search for moved lines goes on from there.

@@ -588,7 +588,7 @@ impl Comparison<'_> {
     fn may_only_repeat_own_text(&self) -> bool {
         let inode = self.file.version.etag.inode();
         self.plan.continued().is_some_and(|it| {
-            self.subject.overwrites_of(it) == Overwrites::Keep
+            self.subject.overwrites_of(it, it.name()) == Overwrites::Keep
                 && !has_two_times(it.stated())
                 && (inode.is_none() || inode != it.file.version.etag.inode())
         })
@@ -626,8 +626,8 @@ impl Comparison<'_> {
                 || earlier.entry.facts.overwritten
                 || self.text.is_some_and(|text| text.bytes != self.file.version.size),
             is_packed_form: self.is_exactly(earlier) && self.may_pack(earlier),
-            is_put_back: earlier.is_put_back_as(&self.subject.file),
-            overwrites: self.subject.overwrites_of(&earlier.entry),
+            is_put_back: earlier.is_put_back_as(&self.subject.file, self.text.map(|it| it.bytes)),
+            overwrites: self.subject.overwrites_of(&earlier.entry, &earlier.name),
         }
     }
 

@@ -68,12 +68,14 @@ impl Earlier {
         self.is_copied || self.old_version.is_some()
     }
 
-    /// Whether that file is its own version again. One that states no time may be a state that has recurred, so it counts only
-    /// where a search would fetch the entry's lines from it.
-    pub fn is_put_back_as(&self, file: &FileRef) -> bool {
+    /// Whether that file, whose text has this length, is its own version again. Azure and KMS then give it another ETag. One that
+    /// states no time may be a state that has recurred, such as `auditing disabled`.
+    pub fn is_put_back_as(&self, file: &FileRef, text_bytes: Option<u64>) -> bool {
+        let has_its_text =
+            file.version.etag.inode().is_none() && self.whole.is_some() && self.whole == text_bytes;
         self.name == file.key
-            && self.entry.file.version.same_content(&file.version)
-            && !(self.is_copied && self.entry.stated().is_empty())
+            && (self.entry.file.version.same_content(&file.version) || has_its_text)
+            && !self.entry.stated().is_empty()
     }
 
     pub fn is_rest(&self) -> bool {

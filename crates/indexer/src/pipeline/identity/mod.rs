@@ -51,4 +51,4 @@ pub(super) use record_sum::RecordSum;
 pub(super) use rest::write_rests;
 pub(super) use samples::{Hunt, Sample};
 pub(crate) use subject::BLOB_ENDED_AFTER;
-pub(super) use subject::{Context, Subject};
+pub(super) use subject::{Context, Predecessor, Subject};

@@ -34,8 +34,7 @@ pub struct Subject<'a> {
     pub exclusions: &'a Exclusions,
     /// The ledger's entry for its key.
     pub own: Option<&'a FileEntry>,
-    /// The version of its key that was judged last, if the key was deleted only after the subject had taken its place.
-    pub overwritten: Option<&'a FileVersion>,
+    pub predecessor: Option<&'a Predecessor>,
     /// This version is indexed already.
     pub is_redone: bool,
     /// It was there when its source was added.
@@ -48,6 +47,13 @@ pub struct Subject<'a> {
     pub still_for: Duration,
     /// Reading it has shown that it opens like another object, or has a row of its table twice.
     pub has_kin: bool,
+}
+
+/// The version of its key that was judged last, where its bucket's list of versions says how the subject followed that.
+pub struct Predecessor {
+    pub version: FileVersion,
+    /// The key was neither deleted nor emptied between the two.
+    pub was_overwritten: bool,
 }
 
 /// A file of the subject's source, as it is now.
@@ -76,9 +82,11 @@ impl Subject<'_> {
         Abilities::of(&self.source.url).hourly_log_name == Some(split(&self.file.key).1)
     }
 
-    /// Whether that entry of its key had gone when it was written. The ledger also knows of deletions that came later.
+    /// Whether that entry of its key had gone when it was written. The ledger also knows of deletions that came later, and
+    /// of none that no listing saw.
     pub(super) fn came_after_deletion_of(&self, entry: &FileEntry) -> bool {
-        entry.facts.gone && !self.overwritten.is_some_and(|it| it.same_content(&entry.file.version))
+        let listed = self.predecessor.filter(|it| it.version.same_content(&entry.file.version));
+        listed.map_or(entry.facts.gone, |it| !it.was_overwritten)
     }
 
     pub(super) fn is_likely_to_grow(&self) -> bool {
@@ -87,12 +95,12 @@ impl Subject<'_> {
         self.folder.is_some() || (!has_ended && (version.etag.is_of_append_blob() || self.is_hourly_log()))
     }
 
-    /// How its lines are compared with those of `earlier`. Where its store shows the two to be one log, equal lines are one.
-    pub(super) fn overwrites_of(&self, earlier: &FileEntry) -> Overwrites {
+    /// How its lines are compared with those of `earlier`, whose key its own source would write as `name`. Where its store shows the two to be one log, equal lines are one.
+    pub(super) fn overwrites_of(&self, earlier: &FileEntry, name: &str) -> Overwrites {
         let (then, now) = (&earlier.file.version.etag, &self.file.version.etag);
         let is_one_log = self.is_hourly_log() || (then.is_of_append_blob() && then.has_grown_to(now));
         match self.source.settings.overwrites {
-            Overwrites::Keep if is_one_log && earlier.name() == self.file.key => Overwrites::Merge,
+            Overwrites::Keep if is_one_log && name == self.file.key => Overwrites::Merge,
             set => set,
         }
     }

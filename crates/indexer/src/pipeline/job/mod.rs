@@ -582,6 +582,10 @@ impl Job {
         let context = &Context { node, ledger: &ledger, tools, divisions: Vec::new(), lost_rows: None };
         let check = |(at, mut file): (usize, Admitted)| async move {
             let outcome = skipped_versions::if_it_lives_on(context, &file, &results[at]).await?;
+            if outcome == Some(FileOutcome::Forgotten) {
+                // The clue of that ends its gap, if it was denied at first.
+                file.outgrown.push(file.item.file.version.clone());
+            }
             let (continues_own, read) = (file.plan.continues_own, results[at].version_id.as_ref());
             let went_back =
                 read.is_some() && skipped_versions::go_back(context, &mut file, continues_own, read).await?;
@@ -763,7 +767,16 @@ impl Job {
 
 /// The file may become a version that was skipped.
 async fn compare_next_version(context: &Context<'_>, file: &mut Admitted) -> Result<Identity, ReadError> {
-    let verdict = identity::compare(context, &file.subject(context.node)).await?;
+    let verdict = match identity::compare(context, &file.subject(context.node)).await {
+        // The versions before it still have their turns, and all that are refused become gaps at once.
+        Err(error @ (ReadError::Denied(_) | ReadError::Archived)) if file.is_skipped_version() => {
+            return match skipped_versions::go_back(context, file, false, None).await? {
+                true => identity::compare(context, &file.subject(context.node)).await,
+                false => Err(error),
+            };
+        }
+        verdict => verdict?,
+    };
     let continues_own = matches!(&verdict, Identity::Index(plan) if plan.continues_own);
     // Of any other object, the read tells whether its bucket keeps versions.
     let is_never_fetched = file.item.file.version.size == 0 || matches!(verdict, Identity::Copy(..));

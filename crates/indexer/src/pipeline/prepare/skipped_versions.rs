@@ -14,11 +14,12 @@ use crate::node::Node;
 use crate::object_bytes::Object;
 use crate::pipeline::admit::{Admitted, Turn, admit};
 use crate::pipeline::fetch::origin::Origin;
-use crate::pipeline::identity::{Context, has_two_times};
+use crate::pipeline::identity::{Context, Predecessor, has_two_times};
 use crate::pipeline::index::crew::FileResult;
 use crate::protocol::LeasedFile;
 use crate::task::{Outcome, Reason, Task};
 use crate::versions::fingerprint::displaced_gap;
+use crate::versions::judged::was_read;
 use crate::versions::kept::KeptVersions;
 use crate::versions::owed::Judged;
 
@@ -33,7 +34,7 @@ fn unavailable(error: impl ToString) -> ReadError {
     ReadError::Unavailable(error.to_string())
 }
 
-/// True if the file must be compared again: it is now an older version, or has proved to be written over a text that seemed gone.
+/// True if the file must be compared again: it is now an older version, or the ledger has misled it on whether its key's last text had gone.
 /// `continues_own` says that it starts with its key's last text, and `read` which upload it has proved to be.
 pub(crate) async fn go_back(
     context: &Context<'_>,
@@ -82,8 +83,11 @@ pub(crate) async fn go_back(
         return unless_unproved;
     }
     give_turn(file, current, is_skipped && history.was_deleted_after(current));
-    let may_have_grown = continues_own || judged.last.is_none();
-    let outgrown = if may_have_grown { count_outgrown((node, &logs, key), &owed, current).await? } else { 0 };
+    // Another object may have taken the lines of its key's last text, or its entry may be a gap.
+    let may_have_grown =
+        continues_own || judged.last.is_none() || file.replaces.as_ref().is_some_and(|it| it.records() == 0);
+    let outgrown =
+        if may_have_grown { count_outgrown((node, &logs, key), &history, &owed, current).await? } else { 0 };
     owed.extend(is_skipped.then(|| current.clone()));
     let (next, refused) = first_readable(&logs, key, &owed[outgrown..]).await?;
     record_gaps(context, file, refused.iter().filter(|it| !judged.is_gap(it)), &history).await?;
@@ -96,10 +100,14 @@ pub(crate) async fn go_back(
     // They are the start of the very next version only.
     file.outgrown = if refused.is_empty() { owed[..outgrown].to_vec() } else { Vec::new() };
     let chosen = next.unwrap_or(current);
-    file.overwritten =
-        judged.last.filter(|last| history.was_deleted_after(chosen) && history.is_unbroken(last, chosen));
+    file.predecessor = judged.last.and_then(|version| {
+        let was_overwritten = history.is_unbroken(&version, chosen)?;
+        // The ledger agrees with that, unless the key has been deleted since.
+        (!was_overwritten || history.was_deleted_after(chosen))
+            .then_some(Predecessor { version, was_overwritten })
+    });
     let Some(next) = next.filter(|_| goes_back) else {
-        return Ok(file.overwritten.is_some() && !continues_own);
+        return Ok(file.predecessor.as_ref().is_some_and(|it| !(it.was_overwritten && continues_own)));
     };
     file.origin = Origin::Skipped(logs);
     give_turn(file, next, history.was_deleted_after(next));
@@ -172,15 +180,17 @@ fn give_turn(file: &mut Admitted, version: &FileVersion, was_deleted: bool) {
 /// uploaded faster than its versions could be indexed in turn.
 async fn count_outgrown(
     (node, logs, key): (&Node, &Reader, &str),
+    history: &KeyHistory,
     owed: &[FileVersion],
     current: &FileVersion,
 ) -> Result<usize, ReadError> {
     let scheduler = &node.config.scheduler;
     let most = (BYTES_COMPARED / current.size.max(1)).clamp(1, VERSIONS_COMPARED) as usize;
     let is_outgrown = |at: usize| async move {
-        Object { scheduler, logs, key, version: owed.get(at + 1).unwrap_or(current) }
-            .goes_on_from(&owed[at])
-            .await
+        let version = owed.get(at + 1).unwrap_or(current);
+        // After a deletion the same lines may be new events.
+        Ok(history.is_unbroken(&owed[at], version) == Some(true)
+            && Object { scheduler, logs, key, version }.goes_on_from(&owed[at]).await?)
     };
     let verdicts = stream::iter(0..owed.len().min(most)).map(is_outgrown).buffered(COMPARISONS_AT_ONCE);
     verdicts.try_take_while(|is| ready(Ok(*is))).try_fold(0, |count, _| ready(Ok(count + 1))).await
@@ -217,20 +227,44 @@ pub(crate) async fn if_it_lives_on(
     file: &Admitted,
     result: &FileResult,
 ) -> Result<Option<FileOutcome>, ReadError> {
-    let is_alone = file.turn == Turn::HasCome { was_deleted: true } && file.plan.sources().next().is_none();
-    let Some(opening) = result.opening.filter(|_| is_alone && result.read.is_ok()) else { return Ok(None) };
+    let (is_alone, is_dated) = (file.plan.sources().next().is_none(), has_two_times(result.findings.stated));
+    // One that goes on from its key's last text is as a rule read before the object that it became, but not if it was denied.
+    let may_be_moved = file.turn == Turn::HasCome { was_deleted: true } && (is_alone || is_dated);
+    let Some(opening) = result.opening.filter(|_| may_be_moved && result.read.is_ok()) else {
+        return Ok(None);
+    };
     let (ledger, own) = (context.ledger, &file.item.file);
     let is_later =
         |it: &FileEntry| it.name() != own.key && it.file.version.written_by() >= own.version.modified;
     for lead in ledger.leads(own.source, opening.clue()).await.map_err(unavailable)? {
-        let heir = ledger.follow(own.source, &lead).await.map_err(unavailable)?.filter(is_later);
-        if heir.and_then(|it| it.facts.stream).is_some_and(|it| it.mark == result.mark) {
+        let Some(heir) = ledger.follow(own.source, &lead).await.map_err(unavailable)?.filter(is_later) else {
+            continue;
+        };
+        if heir.facts.stream.as_ref().is_some_and(|it| it.mark == result.mark)
+            || (is_dated && has_become(context, file, &heir).await?)
+        {
             return Ok(Some(FileOutcome::Forgotten));
         }
     }
-    let Some(row) = result.first_row.as_ref().filter(|_| has_two_times(result.findings.stated)) else {
-        return Ok(None);
-    };
+    let Some(row) = result.first_row.as_ref().filter(|_| is_alone && is_dated) else { return Ok(None) };
     let gap = FileOutcome::Failed(FileFailure::DeletedUnread);
     Ok(row.holders(context, &file.subject(context.node)).await?.iter().any(is_later).then_some(gap))
+}
+
+/// Whether a deleted version only grew until its key was deleted, and that other object has been read with those last bytes. It may
+/// have grown itself since.
+async fn has_become(context: &Context<'_>, file: &Admitted, heir: &FileEntry) -> Result<bool, ReadError> {
+    let (node, FileRef { key, version, .. }) = (context.node, &*file.item.file);
+    let (Origin::Skipped(logs), Some(kept)) = (&file.origin, KeptVersions::of(node, &file.item.source))
+    else {
+        return Ok(false);
+    };
+    let history = kept.history(key, |it| it.id == version.id).await?;
+    let grown = history.newest_first.iter().find(|it| history.is_unbroken(version, it) == Some(true));
+    let last = grown.unwrap_or(version);
+    let as_moved = FileRef { key: heir.name().into(), version: last.clone(), ..heir.file };
+    let was_moved = (heir.records() > 0 && heir.file.version.same_content(last))
+        || was_read(context.ledger, &as_moved).await.map_err(unavailable)?;
+    let last = Object { scheduler: &node.config.scheduler, logs, key, version: last };
+    Ok(was_moved && (grown.is_none() || last.goes_on_from(version).await?))
 }

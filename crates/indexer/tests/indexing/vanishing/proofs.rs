@@ -18,12 +18,15 @@ pub enum Etags {
     Md5,
     /// As under KMS.
     Opaque,
+    /// As in Azure, for blobs that are written in one instant.
+    AllEqual,
 }
 
 impl Etags {
     pub fn bucket(self) -> Store {
         match self {
             Self::Md5 => Arc::new(HashedStore::default()),
+            Self::AllEqual => Arc::new(HashedStore::of_simultaneous_blobs()),
             Self::Opaque => Arc::new(object_store::memory::InMemory::new()),
         }
     }
@@ -161,4 +164,20 @@ async fn a_version_that_was_read_and_has_grown_is_no_gap_for_an_outdated_note() 
     cluster.node().catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
     cluster.kill(cluster.nodes.len() - 1);
     assert_eq!(failed_once_indexed(&mut cluster).await, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blob_with_the_etag_and_size_of_a_lost_one_does_not_end_its_gap() {
+    for is_other_read_first in [false, true] {
+        let mut cluster = source_with(Etags::AllEqual).await;
+        if is_other_read_first {
+            cluster.put("b", log(5..10)).await;
+            cluster.settle().await;
+            cluster.last_commit_of_the_work().await;
+        }
+        note_unfetched(&mut cluster, &[("a", log(0..5).into())]).await;
+        delete(&cluster, "a").await;
+        cluster.put("b", log(5..10)).await;
+        assert_eq!(failed_once_indexed(&mut cluster).await, ["a"], "{is_other_read_first}");
+    }
 }

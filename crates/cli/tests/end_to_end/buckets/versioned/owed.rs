@@ -1,0 +1,154 @@
+//! Which kept versions stay owed through denials and changes of their source.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use spoor_lab::harness::wait_for;
+use tokio::sync::watch;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{LIST_VERSIONS, Site, site_with_a_rule};
+use crate::clouds::{pass_on, serve};
+use crate::user::User;
+
+const LISTINGS: Option<&str> = Some("versions=");
+const READS: Option<&str> = Some("versionId=");
+
+/// A node behind a proxy, since MinIO lets whoever may list objects list their versions too.
+struct Reader {
+    site: Site,
+    user: User,
+    /// Requests whose queries have this text.
+    denied: Arc<watch::Sender<Option<&'static str>>>,
+    _proxy: AbortOnDropHandle<std::io::Result<()>>,
+}
+
+impl Reader {
+    /// It has a rule, and has read `a.gz` with these lines.
+    async fn of(numbers: Range<u32>) -> Self {
+        let (site, denied) = (Site::new().await, Arc::new(watch::Sender::new(None)));
+        site.turn_versioning_on().await;
+        site.let_anyone_read(LIST_VERSIONS).await;
+        let (origin, now_denied) = (site.minio.endpoint.clone(), denied.clone());
+        let deny = move |request: Request| async move {
+            let denied = *now_denied.borrow();
+            match request.uri().query().zip(denied).is_some_and(|(query, text)| query.contains(text)) {
+                true => (StatusCode::FORBIDDEN, "<Error><Code>AccessDenied</Code></Error>").into_response(),
+                false => pass_on(&origin, request).await,
+            }
+        };
+        let (proxy, _proxy) = serve(axum::Router::new().fallback(deny)).await;
+        let (cluster, scratch) = site.anonymous_cluster(&proxy).await;
+        let user = User { cluster, scratch };
+        user.add_rules("id: all\nquery: event\n").await;
+        wait(&user).await;
+        site.put("a.gz", numbers).await;
+        wait(&user).await;
+        Self { site, user, denied, _proxy }
+    }
+
+    /// No listing of its own shows these versions of `a.gz`, nor the deletion if it is `moved` to `b.gz`.
+    async fn miss(&self, versions: &[Range<u32>], moved: bool) {
+        self.user.ok(&["source", "set", "logs", "--exclude=*.gz"]).await;
+        wait(&self.user).await;
+        for lines in versions {
+            self.site.put("a.gz", lines.clone()).await;
+        }
+        if let Some(lines) = versions.last().filter(|_| moved) {
+            self.site.put("b.gz", lines.clone()).await;
+            self.site.delete("a.gz").await;
+        }
+        self.user.ok(&["source", "set", "logs", "--exclude=nothing"]).await;
+        wait(&self.user).await;
+    }
+}
+
+/// It must end even if files have failed.
+async fn wait(user: &User) {
+    let _ = tokio::time::timeout(Duration::from_secs(100), user.cluster.wait_until_indexed()).await.unwrap();
+}
+
+/// How many lines the first complete answer has after all that is owed has been looked for.
+async fn lines_once_whole(user: &User) -> usize {
+    let is_whole = async || {
+        wait(user).await;
+        wait(user).await;
+        let answer = user.cluster.client(0).search("event").await?;
+        Ok(answer.summary.uncovered.is_empty().then_some(answer.lines.len()))
+    };
+    wait_for("a complete answer", Duration::from_secs(120), is_whole).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_version_that_could_not_be_listed_stays_owed_through_changes_of_its_source_on_minio() {
+    let reader = Reader::of(0..10).await;
+    reader.denied.send_replace(LISTINGS);
+    reader.miss(&[10..20, 20..30], false).await;
+    reader.user.ok(&["source", "reindex", "logs"]).await;
+    assert_eq!(lines_once_whole(&reader.user).await, 20);
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 30);
+    assert_eq!(reader.user.alerts("all", 30).await.len(), 30);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_version_that_was_replaced_on_purpose_is_not_owed_under_later_settings_on_minio() {
+    let reader = Reader::of(0..10).await;
+    reader.user.ok(&["source", "set", "logs", "--overwrites=replace"]).await;
+    reader.miss(&[10..20, 20..30], false).await;
+    reader.user.ok(&["source", "set", "logs", "--overwrites=keep"]).await;
+    assert_eq!(lines_once_whole(&reader.user).await, 10);
+}
+
+/// Gives how many lines are shown in the end, and how many were while the denial lasted. Each must have alerted.
+async fn lines_after_a_move(denied: Option<&'static str>, end: u32) -> [usize; 2] {
+    let reader = Reader::of(0..3).await;
+    reader.denied.send_replace(denied);
+    reader.miss(&[0..10, 0..15, 0..20, 0..25, 0..30], true).await;
+    reader.site.put("b.gz", 0..end).await;
+    wait(&reader.user).await;
+    let before = reader.user.cluster.client(0).search("event").await.unwrap().lines.len();
+    reader.denied.send_replace(None);
+    let lines = lines_once_whole(&reader.user).await;
+    assert_eq!(reader.user.alerts("all", lines).await.len(), lines);
+    [lines, before]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn versions_that_are_read_after_the_object_which_they_became_add_no_line_on_minio() {
+    for end in [30, 40] {
+        assert_eq!(lines_after_a_move(READS, end).await, [end as usize; 2]);
+        let [lines, before] = lines_after_a_move(LISTINGS, end).await;
+        assert_eq!(lines, before);
+    }
+}
+
+/// Without its delete marker, nothing shows that the key's first text was moved.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: docs/known-issues.md describes it"]
+async fn known_issue_an_object_that_is_moved_while_versions_cannot_be_listed_is_shown_once() {
+    assert_eq!(lines_after_a_move(LISTINGS, 30).await, [30; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn an_erased_object_stays_erased_when_its_source_is_folded_into_the_one_around_it_on_minio() {
+    let site = site_with_a_rule().await;
+    site.user.ok(&["source", "set", "logs", "--exclude=inner/*"]).await;
+    site.user.ok(&["source", "add", "inner", "s3://logs/app/inner"]).await;
+    site.write("inner/kept.gz", 0..10).await;
+    site.write("inner/secret.gz", 10..15).await;
+    site.write("inner/secret.gz", 15..20).await;
+    site.delete("inner/secret.gz").await;
+    site.user.ok(&["source", "dismiss", "inner", "secret.gz"]).await;
+    site.user.ok(&["source", "remove", "inner", "--yes"]).await;
+    site.user.ok(&["source", "set", "logs", "--exclude=nothing"]).await;
+    assert_eq!(lines_once_whole(&site.user).await, 10);
+}
