@@ -26,8 +26,15 @@ async fn answers_are_partial_until_the_old_files_are_read_but_only_for_their_tim
         let ran = user.run(question).await;
         assert!(ran.code == 3 && ran.err.contains("old files"), "{question:?}: {} {}", ran.code, ran.err);
     }
-    let later = jiff::Timestamp::now() + Duration::from_hours(7);
-    assert!(user.search(&["203.0.113.9", &format!("--from={later}")]).await.is_empty());
+    // The gap reaches to 26 hours after the file landed, whatever its date.
+    for (hours, code) in [(25, 3), (26, 0)] {
+        let from = jiff::Timestamp::now() + Duration::from_hours(hours) + Duration::from_secs(2);
+        assert_eq!(
+            user.run(&["search", "203.0.113.9", &format!("--from={from}")]).await.code,
+            code,
+            "{hours}"
+        );
+    }
     assert!(user.search(&["203.0.113.9", "--source=logs"]).await.is_empty());
 
     log.write_all(b"\n").unwrap();
