@@ -49,7 +49,7 @@ pub fn find_parted_hashes(
     mut report: impl FnMut(&[u8], Range<usize>),
 ) {
     // The first indexes have no terms for them, and an answer must not depend on which blocks are read.
-    if text.len() <= DIGITS_MIN || !record.is_read_as_today() {
+    if !may_have_a_run(text) || !record.is_read_as_today() {
         return;
     }
     find_runs(text, |digits, span| {
@@ -71,6 +71,20 @@ pub fn find_parted_hashes(
             }
         }
     });
+}
+
+/// Whether some byte recurs as the marks of a hash do. Few texts pass, and it looks at few places.
+#[inline]
+fn may_have_a_run(text: &[u8]) -> bool {
+    /// From a mark to the fifth after it, which a MAC address lacks.
+    const REACH: usize = 3 * 5;
+    /// So many windows in a row lie inside the shortest hash, and have a mark among their first three bytes.
+    const STEP: usize = (3 * HASH_BYTES_MIN - 1) - (REACH + 4) + 1;
+    text.array_windows::<{ REACH + 4 }>().step_by(STEP).any(|window| {
+        let word = |at: usize| u32::from_le_bytes(*window[at..].first_chunk().expect("it is in the window"));
+        let unlike = [3, 6, REACH].into_iter().fold(0, |unlike, at| unlike | word(0) ^ word(at));
+        unlike.wrapping_sub(0x01_0101) & !unlike & 0x80_8080 != 0
+    })
 }
 
 /// Notes the number of its digits, if the text is a hash.
@@ -97,4 +111,18 @@ fn find_runs(text: &[u8], mut report: impl FnMut(&[u8], Range<usize>)) {
             }
         }
     });
+}
+
+#[test]
+fn the_shortest_hash_is_found_wherever_it_stands() {
+    let (digits, mut parser) = ("d41d8cd98f00b204e9800998ecf8427e", spoor_records::Parser::default());
+    let (record, filler) = (parser.parse_line(b""), "ghijklmnopqrstuvwxyz".repeat(5));
+    for mark in [":", "-", " "] {
+        for (before, after) in (0..100).flat_map(|before| [(before, ""), (before, "=stuvwxyz")]) {
+            let before = if before == 0 { String::new() } else { format!("{}=", &filler[1..before]) };
+            let (text, mut found) = (format!("{before}{}{after}", parted_hash(digits, mark)), Vec::new());
+            find_parted_hashes(text.as_bytes(), &record, &[digits.len()], |it, _| found.push(it.to_vec()));
+            assert_eq!(found, [digits.as_bytes()], "{text}");
+        }
+    }
 }
