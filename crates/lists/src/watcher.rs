@@ -168,6 +168,9 @@ impl Watcher {
         reader: &mut PageReader,
     ) -> Result<Option<Candidates>> {
         let (mut entries, mut numbers) = (Vec::new(), Vec::new());
+        for part in &self.parts {
+            triggers.iter().for_each(|trigger| part.triggers.expect(*trigger));
+        }
         for LoadedPart { list, part, pages, triggers: table, removed } in &self.parts {
             let filed = triggers.iter().flat_map(|trigger| table.entries_of(*trigger));
             let live =

@@ -12,6 +12,7 @@ use spoor_segment::{Prefixes, Triggers};
 use crate::blobs::{decode, encode};
 use crate::entry::Entry;
 use crate::error::Result;
+use crate::filter::prefetch;
 
 /// The trigger of the entries that the index cannot narrow.
 pub(crate) const EVERY_BLOCK: u64 = 0;
@@ -85,10 +86,19 @@ impl TriggerTable {
         self.records().iter().map(trigger_of)
     }
 
+    /// Makes [`Self::entries_of`] quick. The misses of the cache overlap if all tables are told before any is asked.
+    pub fn expect(&self, trigger: u64) {
+        self.share(trigger).first().inspect(|record| prefetch(*record));
+    }
+
+    fn share(&self, trigger: u64) -> &[Record] {
+        let share = share_of(trigger, self.starts.len() - 1);
+        &self.records()[self.starts[share] as usize..self.starts[share + 1] as usize]
+    }
+
     /// The check and the number of each entry that is filed under the trigger.
     pub fn entries_of(&self, trigger: u64) -> impl Iterator<Item = (u32, u32)> {
-        let share = share_of(trigger, self.starts.len() - 1);
-        let records = &self.records()[self.starts[share] as usize..self.starts[share + 1] as usize];
+        let records = self.share(trigger);
         let from = &records[records.partition_point(|record| trigger_of(record) < trigger)..];
         let own = from.iter().take_while(move |record| trigger_of(record) == trigger);
         own.map(|record| u128::from_be_bytes(*record)).map(|record| ((record >> 32) as u32, record as u32))
