@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared, join_all, ready};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
-use spoor_catalog::{Catalog, Ledger, SourceState};
+use spoor_catalog::{Catalog, Ledger, Snapshot, SourceState};
 use spoor_model::{Seq, SourceId, Timestamp};
 use tokio::time::{Instant, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
@@ -38,11 +38,16 @@ pub(super) fn at_most(state: &SourceState) -> Option<Timestamp> {
     (state.totals.files_failed > 0).then_some(state.unread.until)
 }
 
+/// Those that have an [`at_most`].
+pub(super) fn failing(snapshot: &Snapshot) -> impl Iterator<Item = &SourceState> {
+    snapshot.unusual_sources().filter(|it| at_most(it).is_some())
+}
+
 impl DeniedFiles {
     /// As of this very ledger. A source has [`at_most`] until its files have been read.
     pub(super) async fn until(&self, catalog: &Catalog, ledger: &Ledger) -> BTreeMap<SourceId, Timestamp> {
         self.0.lock().retain(|id, _| catalog.latest().source(*id).is_some());
-        let failing = ledger.snapshot().sources().filter(|it| at_most(it).is_some());
+        let failing = failing(ledger.snapshot());
         let reads = failing.map(|it| async { Some((it.source.id, self.of(catalog, ledger, it).await?)) });
         join_all(reads).await.into_iter().flatten().collect()
     }

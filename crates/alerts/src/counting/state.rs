@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use spoor_catalog::{RegisterChange, RegisterUpdate, Snapshot};
+use spoor_catalog::{RegisterChange, RegisterUpdate, Snapshot, SourcesStamp};
 use spoor_model::{AlertBatchMeta, ObjectId, ObjectKind, Seq};
 use spoor_rules::{Correlator, Recovery, RuleSet};
 
@@ -106,11 +106,21 @@ pub(super) struct ShardState {
     pub windows: Correlator,
     pub log: WindowLog,
     pub debts: Vec<StoredDebt>,
+    /// The sources that the windows were last told of.
+    followed: Option<SourcesStamp>,
 }
 
 impl ShardState {
     pub fn new(shard: Shard, progress: Progress, windows: Correlator, debts: Vec<StoredDebt>) -> Self {
-        Self { shard, progress, windows, log: WindowLog::default(), debts }
+        Self { shard, progress, windows, log: WindowLog::default(), debts, followed: None }
+    }
+
+    /// Every commit brings a snapshot, and few change any of its thousands of sources.
+    pub fn follow_sources(&mut self, snapshot: &Snapshot) {
+        if self.followed.replace(snapshot.sources_stamp().clone()).as_ref() != Some(snapshot.sources_stamp())
+        {
+            self.windows.follow_sources(&Vec::from_iter(snapshot.sources().map(|it| &*it.source)));
+        }
     }
 
     /// During a rebuild the windows do not tell.

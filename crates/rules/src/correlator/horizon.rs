@@ -43,7 +43,7 @@ pub struct Horizon {
     pub due_by: Timestamp,
     /// For how long alerts are kept, if not for ever, and the date by the node's clock.
     pub retention: Option<(Duration, Timestamp)>,
-    /// The lags at that time.
+    /// The lags at that time, in the order of the sources' IDs.
     pub lags: Vec<SourceLag>,
     /// Those that sources had when they were removed, if they left files unread. Each is with the last batch before that.
     pub removed: Vec<(u64, SourceLag)>,

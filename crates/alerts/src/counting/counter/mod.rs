@@ -231,7 +231,7 @@ impl<'a> Counter<'a> {
 
     /// Whether the snapshot calls for a round: the rules have changed, or an error is to be cleared.
     pub async fn look_at(&mut self, snapshot: &Snapshot) -> bool {
-        self.state.windows.follow_sources(&Vec::from_iter(snapshot.sources().map(|it| &*it.source)));
+        self.state.follow_sources(snapshot);
         let after = self.state.progress.furthest();
         self.state.progress.recording.0.get_or_insert(Recording { after, ..Recording::default() });
         if self.has_reached_a_save() {
