@@ -81,11 +81,11 @@ impl Detector {
                 engine.matches(record, scratch, expr, reads_source, |index| report(index, names));
             }
         };
-        run(rules.plain_engines(tables), &tables.plain_names);
+        run(rules.plain_engines(tables, record), &tables.plain_names);
         tables.router.route(&tables.families, record, memo, |family, route| {
             seen[family][route] = true;
             let names = &tables.families[family].routes[route].names;
-            run(rules.route_engines(tables, family, route), names);
+            run(rules.route_engines(tables, family, route, record), names);
         });
     }
 

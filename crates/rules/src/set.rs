@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use spoor_model::{LogSource, Source};
 use spoor_query::{Expr, Lists};
+use spoor_records::Record;
 
 use crate::counting::{Counting, stable_hash};
 use crate::link::{Linked, Output, link};
@@ -184,20 +185,26 @@ impl RuleSet {
         self.tables.lock().entry(Routing::new(&source.settings)).or_insert_with_key(build).clone()
     }
 
-    pub(crate) fn plain_engines<'a>(&self, tables: &'a Tables) -> &'a Engines {
+    pub(crate) fn plain_engines<'a>(&self, tables: &'a Tables, example: &Record<'_>) -> &'a Engines {
         let is_plain = |logsource: &LogSource| *logsource == LogSource::default();
-        tables.plain_rules.get_or_init(|| self.engines(&tables.plain_names, is_plain))
+        tables.plain_rules.get_or_init(|| self.engines(&tables.plain_names, is_plain, example))
     }
 
-    pub(crate) fn route_engines<'a>(&self, tables: &'a Tables, family: usize, route: usize) -> &'a Engines {
+    pub(crate) fn route_engines<'a>(
+        &self,
+        tables: &'a Tables,
+        family: usize,
+        route: usize,
+        example: &Record<'_>,
+    ) -> &'a Engines {
         tables.routed_rules[family][route].get_or_init(|| {
             let route: &Route = &tables.families[family].routes[route];
-            self.engines(&route.names, |logsource| route.serves(logsource))
+            self.engines(&route.names, |logsource| route.serves(logsource), example)
         })
     }
 
-    fn engines(&self, names: &Names, serves: impl Fn(&LogSource) -> bool) -> Engines {
-        self.shared.of_route(&self.linked, names, serves, |index| self.own_expr(index, names))
+    fn engines(&self, names: &Names, serves: impl Fn(&LogSource) -> bool, example: &Record<'_>) -> Engines {
+        self.shared.of_route(&self.linked, names, serves, |index| self.own_expr(index, names), example)
     }
 
     /// A rule's expression without its filters, under the names of the records.

@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use spoor_model::LogSource;
 use spoor_query::Expr;
+use spoor_records::Record;
 
 use crate::engine::{Condition, Engine, Lists};
 use crate::link::Linked;
@@ -60,6 +61,7 @@ impl SharedEngines {
         names: &Names,
         serves: impl Fn(&LogSource) -> bool,
         expr: impl Fn(usize) -> Expr,
+        example: &Record<'_>,
     ) -> Engines {
         let (mut groups, mut bytes) = (Vec::<Vec<usize>>::new(), 0);
         let mut with_lists = Vec::new();
@@ -81,7 +83,7 @@ impl SharedEngines {
             }
         }
         groups.extend(with_lists.chunks(RULES_WITH_LISTS_IN_AN_ENGINE).map(<[_]>::to_vec));
-        Engines(groups.iter().map(|group| self.engine(linked, group, names, &expr)).collect())
+        Engines(groups.iter().map(|group| self.engine(linked, group, names, &expr, example)).collect())
     }
 
     fn engine(
@@ -90,6 +92,7 @@ impl SharedEngines {
         group: &[usize],
         names: &Names,
         expr: impl Fn(usize) -> Expr,
+        example: &Record<'_>,
     ) -> Arc<OnceLock<Engine>> {
         let filters_of = |index: usize| &linked.links[index].filters[..];
         let names_in = |rules: &[usize]| {
@@ -106,7 +109,7 @@ impl SharedEngines {
             };
             let filters: HashMap<_, _> = filters.into_iter().map(filter).collect();
             let members = group.iter().map(|&index| (index, filters_of(index)));
-            Engine::new(members, &expr, |at| filters[&at].clone(), self.lists.clone())
+            Engine::new(members, &expr, |at| filters[&at].clone(), self.lists.clone(), example)
         });
         engine
     }

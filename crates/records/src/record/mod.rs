@@ -157,6 +157,11 @@ impl<'a> Record<'a> {
         self.format() == formats::TEXT && formats::should_have_fields(self.context, self.raw)
     }
 
+    /// None if it is in no file.
+    pub fn block(&self) -> Option<&'a Block<'a>> {
+        self.block
+    }
+
     /// The kind of log that the file's header names: Zeek's `#path`.
     pub fn log_type(&self) -> Option<&'a str> {
         self.context.layout.header()?.log_type.as_deref()

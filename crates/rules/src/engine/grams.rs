@@ -7,7 +7,7 @@
 
 use std::ops::RangeInclusive;
 
-use foldhash::{HashMap, HashMapExt};
+use foldhash::HashMap;
 
 use super::nibbles::Nibbles;
 
@@ -97,13 +97,13 @@ impl PartialEq for Scanner {
 }
 
 impl Scanner {
-    /// `scan` reports positions in this list.
-    pub fn new(literals: Vec<Literal>) -> Self {
+    /// `scan` reports positions in this list. It is quickest on values like those in `sample`.
+    pub fn new(literals: Vec<Literal>, sample: &[u8]) -> Self {
         let edges = |anchor| {
-            let table = (&literals[..], anchor);
+            let table = (&literals[..], anchor, sample);
             (Table::new(table, usize::MAX), Table::new(table, 7), Table::new(table, 3))
         };
-        let anywhere = (&literals[..], Anchor::Anywhere);
+        let anywhere = (&literals[..], Anchor::Anywhere, sample);
         let count = |lengths: RangeInclusive<usize>| {
             literals
                 .iter()
@@ -158,6 +158,26 @@ fn gram<const WIDTH: usize>(bytes: &[u8]) -> u64 {
     u64::from_le_bytes(word) | 0x2020_2020_2020_2020
 }
 
+/// How often some texts have each gram.
+pub struct GramCounts<const WIDTH: usize>(HashMap<u64, u32>);
+
+impl<const WIDTH: usize> GramCounts<WIDTH> {
+    pub fn of<'a>(texts: impl Iterator<Item = &'a [u8]>) -> Self {
+        let mut counts = HashMap::default();
+        for gram in texts.flat_map(|text| text.windows(WIDTH)).map(gram::<WIDTH>) {
+            if counts.len() < MAX_COUNTED_GRAMS || counts.contains_key(&gram) {
+                *counts.entry(gram).or_default() += 1;
+            }
+        }
+        Self(counts)
+    }
+
+    /// The count of each of the literal's grams, in order.
+    pub fn each_in(&self, literal: &[u8]) -> impl Iterator<Item = u64> {
+        literal.windows(WIDTH).map(|it| self.0.get(&gram::<WIDTH>(it)).map_or(0, |&count| count.into()))
+    }
+}
+
 /// A slot out of a power of two, and a bit of that slot.
 #[inline(always)]
 fn hash(gram: u64, slots: usize) -> (usize, u64) {
@@ -188,7 +208,7 @@ struct Table<const WIDTH: usize, const STRIDE: usize> {
 
 impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
     /// Takes the literals with this anchor that are long enough for the table and no longer than `longest`.
-    fn new((literals, anchor): (&[Literal], Anchor), longest: usize) -> Self {
+    fn new((literals, anchor, sample): (&[Literal], Anchor, &[u8]), longest: usize) -> Self {
         let fits = |literal: &Literal| {
             literal.anchor() == anchor && (WIDTH + STRIDE - 1..=longest).contains(&literal.bytes.len())
         };
@@ -197,20 +217,15 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
         if literals.is_empty() {
             return Self::default();
         }
-        // A gram that many literals share, such as `.exe`, is likely to be common in the logs as well.
-        let mut shared: HashMap<u64, u32> = HashMap::new();
-        for window in literals.iter().flat_map(|(_, bytes)| bytes.windows(WIDTH)) {
-            let gram = gram::<WIDTH>(window);
-            if shared.len() < MAX_COUNTED_GRAMS || shared.contains_key(&gram) {
-                *shared.entry(gram).or_default() += 1;
-            }
-        }
-        let sharers = |gram: &u64| shared.get(gram).copied().unwrap_or(1);
+        // A gram that many literals share, such as `.exe`, is likely to be common in logs that the sample lacks.
+        let shared = GramCounts::<WIDTH>::of(literals.iter().map(|(_, bytes)| &bytes[..]));
+        let sampled = GramCounts::<WIDTH>::of([sample].into_iter());
         let mut entries = Vec::with_capacity(literals.len() * STRIDE);
         for &(literal, bytes) in &literals {
             let grams: Vec<_> = bytes.windows(WIDTH).map(gram::<WIDTH>).collect();
-            let shared = Vec::from_iter(grams.iter().map(sharers));
-            let cost = |&first: &usize| shared[first..][..STRIDE].iter().sum::<u32>();
+            let counts = sampled.each_in(bytes).zip(shared.each_in(bytes));
+            let costs = Vec::from_iter(counts.map(|(sampled, shared)| sampled << 32 | shared.max(1)));
+            let cost = |&first: &usize| costs[first..][..STRIDE].iter().sum::<u64>();
             let first = match anchor {
                 Anchor::Start => 0,
                 Anchor::End => grams.len() - 1,
@@ -218,8 +233,9 @@ impl<const WIDTH: usize, const STRIDE: usize> Table<WIDTH, STRIDE> {
             };
             entries.extend((first..first + STRIDE).map(|at| {
                 let overlap = |other: usize| WIDTH.saturating_sub(other.abs_diff(at));
-                let witness =
-                    (0..grams.len()).min_by_key(|&other| (overlap(other), shared[other])).unwrap_or(at);
+                let witness = (0..grams.len())
+                    .min_by_key(|&other| (costs[other] >> 32, overlap(other), costs[other]))
+                    .unwrap_or(at);
                 Entry {
                     gram: grams[at],
                     literal,
@@ -346,7 +362,7 @@ mod tests {
             (Literal { bytes: bytes.to_ascii_lowercase().into(), anchors }, number)
         };
         let literals: Vec<_> = (0..count).map(|number| (number, text(11))).map(literal).collect();
-        let scanner = Scanner::new(literals.iter().map(|(literal, _)| literal.clone()).collect());
+        let scanner = Scanner::new(literals.iter().map(|(literal, _)| literal.clone()).collect(), &text(300));
         let mut long_hits = 0;
         for round in 0..2000 {
             let planted = if round % 4 == 0 { &[][..] } else { &literals[round % literals.len()].0.bytes };

@@ -4,6 +4,7 @@ mod grams;
 mod needs;
 mod nibbles;
 mod prefilter;
+mod sample;
 
 use std::sync::{Arc, OnceLock};
 
@@ -75,11 +76,13 @@ pub fn matcher(expr: &Expr) -> Matcher {
 
 impl Engine {
     /// Each rule is the key that `matches` reports, with those of its filters. `expr` gives the expression of a key.
+    /// It is quickest on records like those around `example`.
     pub fn new<'a>(
         rules: impl Iterator<Item = (usize, &'a [usize])>,
         expr: impl Fn(usize) -> Expr,
         mut filter: impl FnMut(usize) -> Arc<Condition>,
         lists: Arc<Lists>,
+        example: &Record<'_>,
     ) -> Self {
         let (members, exprs): (Vec<_>, Vec<_>) = rules
             .map(|(key, filters)| {
@@ -87,7 +90,7 @@ impl Engine {
                 (Member { own: Condition::new(key, &expr), filters }, expr)
             })
             .unzip();
-        Self { prefilter: Prefilter::new(exprs.iter(), &lists.scanners), members, lists }
+        Self { prefilter: Prefilter::new(exprs.iter(), &lists.scanners, example), members, lists }
     }
 
     /// Among the keys that are `wanted`. `expr` gives what it gave to `new`.
@@ -152,6 +155,7 @@ mod tests {
                     |key| rules[key].clone(),
                     |_| unreachable!("no rule has a filter"),
                     Arc::default(),
+                    &parser.parse_line(b""),
                 ),
                 Vec::from_iter(rules.iter().map(matcher)),
             );

@@ -5,6 +5,7 @@ use spoor_query::{Comparison, Edge, Expr, Leaf, Part, Pattern, Required, Test, V
 use spoor_records::FieldPath;
 
 use super::grams::{Anchors, Literal};
+use super::sample::Sample;
 
 const MAX_SPELLINGS: usize = 25;
 pub const UNANCHORED: Anchors = Anchors { start: false, end: false };
@@ -49,14 +50,14 @@ impl<'a> Need<'a> {
     }
 
     /// A guess. What is short (`GET`) is common in logs, and what very many rules ask for is costly to report.
-    pub fn is_rarely_met(&self, demand: &Demand<'_>) -> bool {
+    pub fn is_rarely_met(&self, demand: &Demand<'_>, sample: &Sample<'a>) -> bool {
         match self {
-            Self::Clue(field, clue @ Clue::Literal(literal)) => {
-                literal.bytes.len() >= 6 && demand[&(*field, clue)] <= 256
+            Self::Clue(field, clue @ Clue::Literal(Literal { bytes, .. })) => {
+                bytes.len() >= 6 && demand[&(*field, clue)] <= 256 && !sample.may_hold(*field, bytes)
             }
             Self::Clue(..) => false,
-            Self::All(needs) => needs.iter().any(|need| need.is_rarely_met(demand)),
-            Self::Any(needs) => needs.iter().all(|need| need.is_rarely_met(demand)),
+            Self::All(needs) => needs.iter().any(|need| need.is_rarely_met(demand, sample)),
+            Self::Any(needs) => needs.iter().all(|need| need.is_rarely_met(demand, sample)),
         }
     }
 

@@ -16,6 +16,7 @@ use spoor_records::{FieldPath, Kind, PerSchema, Record};
 
 use super::grams::{Literal, Scanner};
 use super::needs::{Clue, Demand, Need, UNANCHORED};
+use super::sample::Sample;
 
 pub struct Prefilter {
     /// Tells its plans from those of any other.
@@ -77,12 +78,15 @@ impl Prefilter {
     pub fn new<'a>(
         expressions: impl ExactSizeIterator<Item = &'a Expr>,
         scanners: &Interner<Scanner>,
+        example: &Record<'_>,
     ) -> Self {
         let count = expressions.len();
-        let mut wiring = Wiring { counters: vec![(1, Vec::new()); count], ..Wiring::default() };
-        let mut always = Vec::new();
-        let needs: Vec<_> = expressions.map(Need::of).collect();
-        needs.iter().for_each(|need| need.count_clues(&mut wiring.demand));
+        let (needs, mut demand) = (Vec::from_iter(expressions.map(Need::of)), Demand::default());
+        needs.iter().for_each(|need| need.count_clues(&mut demand));
+        let sample = &Sample::around(example, demand.keys().map(|(field, _)| *field));
+        let counters = vec![(1, Vec::new()); count];
+        let (mut wiring, mut always) =
+            (Wiring { demand, sample, counters, clues: HashMap::default() }, Vec::new());
         for (index, need) in (0..).zip(&needs) {
             match need {
                 need if need.is_nothing() => always.push(index),
@@ -91,11 +95,10 @@ impl Prefilter {
         }
         let mut clues: HashMap<_, Vec<_>> =
             wiring.clues.into_iter().map(|(field, clues)| (field, Vec::from_iter(clues))).collect();
-        let text =
-            clues.remove(&None).map(|text| Clues::new(with_long_literals_of(&mut clues, text), scanners));
+        let new = |field, clues| Clues::new(clues, sample.text_of(field), scanners);
+        let text = clues.remove(&None).map(|text| new(None, with_long_literals_of(&mut clues, text)));
         let fields = clues.into_iter().filter(|(_, clues)| !clues.is_empty());
-        let fields =
-            fields.filter_map(|(field, clues)| Some((field?.clone(), Clues::new(clues, scanners)))).collect();
+        let fields = fields.filter_map(|(field, clues)| Some((field?.clone(), new(field, clues)))).collect();
         let (mut counters, mut parents) = (Vec::new(), Vec::new());
         for (threshold, own) in wiring.counters {
             let start = parents.len() as u32;
@@ -266,7 +269,7 @@ fn with_long_literals_of<'a>(
 }
 
 impl Clues {
-    fn new(clues: Vec<Wired<'_>>, scanners: &Interner<Scanner>) -> Self {
+    fn new(clues: Vec<Wired<'_>>, sample: &[u8], scanners: &Interner<Scanner>) -> Self {
         let mut literals: Vec<(Literal, u32)> = Vec::new();
         let (mut numbers, mut networks) = (HashMap::default(), HashMap::default());
         let (mut non_ascii, mut present) = (None, None);
@@ -286,7 +289,7 @@ impl Clues {
         literals.iter().for_each(|it| note_hash_length(&it.bytes, &mut hash_lengths));
         Self {
             hash_lengths,
-            literals: scanners.intern(Arc::new(Scanner::new(literals)), counters.len()),
+            literals: scanners.intern(Arc::new(Scanner::new(literals, sample)), counters.len()),
             counters,
             numbers,
             networks,
@@ -297,8 +300,8 @@ impl Clues {
     }
 }
 
-#[derive(Default)]
 struct Wiring<'a> {
+    sample: &'a Sample<'a>,
     demand: Demand<'a>,
     /// Each with its threshold and parents.
     counters: Vec<(u32, Vec<u32>)>,
@@ -331,7 +334,7 @@ impl<'a> Wiring<'a> {
             Need::All(needs) => {
                 // Next to a rare clue, a common one would only add work to every record that has it.
                 let (rare, common): (Vec<_>, Vec<_>) =
-                    needs.iter().partition(|need| need.is_rarely_met(&self.demand));
+                    needs.iter().partition(|need| need.is_rarely_met(&self.demand, self.sample));
                 let watched = if rare.is_empty() { common } else { rare };
                 self.counters.push((watched.len() as u32, vec![parent]));
                 watched.into_iter().for_each(|need| self.connect(need, new, false));
