@@ -113,11 +113,13 @@ impl Engine {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::ControlFlow;
+
     use rand::rngs::StdRng;
     use rand::seq::IndexedRandom;
     use rand::{RngExt, SeedableRng};
     use spoor_query::{Edge, Pattern, Test};
-    use spoor_records::Parser;
+    use spoor_records::{Parser, loose_file, read_file};
 
     use super::*;
 
@@ -125,6 +127,45 @@ mod tests {
         (0..random.random_range(1..=most))
             .map(|_| *["abc", "ABCD", "x", "\\y", " z "].choose(random).unwrap())
             .collect()
+    }
+
+    fn line(random: &mut StdRng, most: usize) -> String {
+        serde_json::json!({ "f": text(random, most), "g": { "h": text(random, 5) } }).to_string()
+    }
+
+    fn engine_around(lines: &str, rules: &[Expr]) -> Engine {
+        let (file, mut engine) = (loose_file("a.log", Default::default()), None);
+        read_file(lines.as_bytes(), file, &Default::default(), Default::default(), |block| {
+            engine = Some(Engine::new(
+                (0..rules.len()).map(|key| (key, &[][..])),
+                |key| rules[key].clone(),
+                |_| unreachable!("no rule has a filter"),
+                Arc::default(),
+                &Parser::default().parse(block, block.records().next().unwrap()),
+            ));
+            ControlFlow::Continue(())
+        })
+        .unwrap();
+        engine.unwrap()
+    }
+
+    #[test]
+    fn a_long_literal_that_the_first_block_holds_is_not_taken_for_rare() {
+        let field = |name: &str, text| {
+            Expr::field(name.into(), Test::Pattern(Pattern::literal(Edge::Value, text, Edge::Value)))
+        };
+        let line = |is_proxy| format!(r#"{{"event":"session.start","proxy":"{is_proxy}"}}"#);
+        let engine = engine_around(
+            &line("no"),
+            &[Expr::all([field("event", "session.start"), field("proxy", "yes")])],
+        );
+        let candidates = |line: String| {
+            engine
+                .prefilter
+                .candidates(&Parser::default().parse_line(line.as_bytes()), &mut Scratch::default())
+                .len()
+        };
+        assert_eq!([line("no"), line("yes")].map(candidates), [0, 1]);
     }
 
     #[test]
@@ -149,20 +190,11 @@ mod tests {
                 Expr::all((0..random.random_range(1..3)).map(|_| Expr::any([leaf(random), leaf(random)])))
             };
             let rules: Vec<_> = (0..random.random_range(1..30)).map(|_| rule(&mut random)).collect();
-            let (engine, matchers) = (
-                Engine::new(
-                    (0..rules.len()).map(|key| (key, &[][..])),
-                    |key| rules[key].clone(),
-                    |_| unreachable!("no rule has a filter"),
-                    Arc::default(),
-                    &parser.parse_line(b""),
-                ),
-                Vec::from_iter(rules.iter().map(matcher)),
-            );
+            // So short a sample holds some of the literals, and lacks others.
+            let engine = engine_around(&line(&mut random, 4), &rules);
+            let matchers = Vec::from_iter(rules.iter().map(matcher));
             for _ in 0..30 {
-                let line =
-                    serde_json::json!({ "f": text(&mut random, 30), "g": { "h": text(&mut random, 5) } })
-                        .to_string();
+                let line = line(&mut random, 30);
                 let (record, mut found) = (parser.parse_line(line.as_bytes()), Vec::new());
                 engine.matches(
                     &record,
