@@ -7,11 +7,11 @@ set -euo pipefail
 set -m
 
 port=$5 seed=${6:-101} seconds=${7:-40} rate=${FILES_PER_SECOND:-10} kit=$(mktemp -d) jobs=()
-trap 'for job in "${jobs[@]}"; do kill -KILL -- "-$job" || true; done; rm -rf "$kit"' EXIT
+trap 'kill -KILL -- "${jobs[@]/#/-}" || true; rm -rf "$kit"' EXIT
 mkdir "$kit/build" "$kit/logs"
 ln -s "$(realpath "$1")" "$kit/build/spoor"
 ln -s "$(realpath "$2")" "$kit/spoor-lab"
-cp -r "$3" "$kit/rules"
+cp -R "$3" "$kit/rules"
 export LISTEN=127.0.0.1
 machine=("$(dirname "$0")/../twelve-machines/machine.sh" "$kit")
 other=(taskset -c "${OTHER_CORES:-4-7}" "${machine[@]}")
