@@ -12,7 +12,6 @@ mod waiting;
 
 use std::cmp::Reverse;
 use std::io::Read;
-use std::time::Duration;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{Clue, FileEntry, FileOutcome, Mark, Original, Share};
@@ -24,7 +23,7 @@ use super::earlier::{Earlier, Found, Search, clue_of_places, has_text, next_gene
 use super::evidence::{
     Copying, Pair, Relation, SharedStart, first_after_cut, is_edit, starts_with_all, starts_with_last_instant,
 };
-use super::lines::{Equality, Line, Survey, Surveyor, has_two_times, times_of};
+use super::lines::{Equality, Line, Survey, Surveyor, ZONES_APART, has_two_times, times_of};
 use super::plan::{Gift, Giver, Plan, Verdict, add_matches_of};
 use super::presence::{
     Proof, has_inode_of, holder_of, look, starts_with, unless_unreadable, was_deleted_after,
@@ -39,8 +38,6 @@ use crate::pipeline::local::file::explain;
 use crate::pipeline::text::marks::{HEAD_BYTES, Marker};
 use crate::readable::old_version_of;
 
-/// Other settings can move a time by as much as the zones differ.
-pub(super) const ZONES_APART: Duration = Duration::from_hours(26);
 /// Under `replace`, so many earlier versions of a key are remembered for their alerts.
 const MEMORIES_KEPT: usize = 4;
 

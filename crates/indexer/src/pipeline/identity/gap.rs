@@ -12,9 +12,8 @@ use spoor_catalog::{CatalogError, FileEntry};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, TimeRange};
 use spoor_store::ReadError;
 
-use super::comparison::ZONES_APART;
 use super::evidence::{Pair, Relation};
-use super::lines::{Equality, Line, Survey, Surveyor};
+use super::lines::{Equality, Line, Survey, Surveyor, ZONES_APART};
 use super::saved;
 use super::subject::{Context, Subject, unavailable};
 use crate::node::Place;

@@ -5,6 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io::Read;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
+use std::time::Duration;
 
 use spoor_catalog::Mark;
 use spoor_model::{CopyPolicy, FIRST_ASIDE, FileRef, Overwrites, ReadSettings, TimeRange, Timestamp};
@@ -16,6 +17,9 @@ use super::prints::{Dating, Print};
 use super::record_sum::RecordSum;
 use crate::pipeline::text::decoding::unless_undecodable;
 use crate::pipeline::text::marks::Marker;
+
+/// Other settings can move a time by as much as the zones differ.
+pub(super) const ZONES_APART: Duration = Duration::from_hours(26);
 
 /// What two records must share to be equal.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -15,8 +15,7 @@ use spoor_model::rotation::{former_names, split, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, Reading, TimeRange};
 use spoor_store::ReadError;
 
-use super::comparison::ZONES_APART;
-use super::lines::Equality;
+use super::lines::{Equality, ZONES_APART};
 use super::plan::{Gift, Plan, add_matches_of};
 use super::prints::{Dating, Print};
 use super::saved;

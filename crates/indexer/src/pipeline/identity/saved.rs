@@ -9,8 +9,7 @@ use spoor_records::{Block, BlockReader, Parser, is_asides, own_numbers, own_reco
 use spoor_segment::{Candidate, Sidecar};
 use spoor_store::{OldVersion, ReadError, Reader};
 
-use super::comparison::ZONES_APART;
-use super::lines::{Equality, Line};
+use super::lines::{Equality, Line, ZONES_APART};
 use super::plan::add_matches_of;
 use super::prints::Print;
 use super::recoded;

@@ -91,13 +91,6 @@ pub(crate) fn revert(snapshot: &Snapshot, file: &mut Admitted) -> bool {
     true
 }
 
-/// Whether the entry's text is known to have been decoded by another encoding than the source's.
-pub(super) fn was_decoded_otherwise(snapshot: &Snapshot, source: &Source, entry: &FileEntry) -> bool {
-    let (tag, now) = (entry.facts.reading.settings, &source.settings.read.encoding);
-    let is_other = |old: &ReadSettings| old.encoding.is_some() && old.encoding != *now;
-    snapshot.earlier_read_settings(source.id).iter().any(|old| is_other(old) && settings_tag(old) == tag)
-}
-
 fn as_it_was(snapshot: &Snapshot, source: &Source, tag: u64) -> Option<Arc<Source>> {
     let mut known = snapshot.earlier_read_settings(source.id);
     known.extend([source.settings.read.clone(), ReadSettings::default()]);

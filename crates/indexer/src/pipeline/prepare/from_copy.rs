@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{FileEntry, Ledger, Snapshot, Undecoded};
-use spoor_model::{Reading, Timestamp};
+use spoor_model::{ReadSettings, Reading, Source, Timestamp};
 use spoor_store::{ReadError, Reader};
 
-use super::earlier_settings::was_decoded_otherwise;
 use crate::Error;
+use crate::failure::settings_tag;
 use crate::node::{Node, Place};
 use crate::pipeline::admit::{Admitted, trouble};
 use crate::pipeline::fetch::held_blocks::{HeldBlocks, report_row};
@@ -150,4 +150,11 @@ async fn needs_its_copy(
         }),
         Err(_) => Ok(false),
     }
+}
+
+/// Whether the entry's text is known to have been decoded by another encoding than the source's.
+fn was_decoded_otherwise(snapshot: &Snapshot, source: &Source, entry: &FileEntry) -> bool {
+    let (tag, now) = (entry.facts.reading.settings, &source.settings.read.encoding);
+    let is_other = |old: &ReadSettings| old.encoding.is_some() && old.encoding != *now;
+    snapshot.earlier_read_settings(source.id).iter().any(|old| is_other(old) && settings_tag(old) == tag)
 }
