@@ -16,6 +16,8 @@ use crate::traffic::Held;
 const HEDGES_WHEN_LATE: (u64, u64) = (4, 6);
 const HEDGES_WHEN_OVERDUE: (u64, u64) = (8, 5);
 const HEDGES_OF_THE_LAST: (u64, u64) = (0, 8);
+/// While nothing comes back, the store may be slow for everyone. So many hedges show whether it is. See journal/needless-hedges.md.
+const HEDGES_WITH_NO_REPLY: u64 = 2;
 /// A hunt is at its last reads once it has under way only one in so many of the most that it had.
 const LAST_ONE_IN: u64 = 8;
 
@@ -35,18 +37,25 @@ pub struct ReadCounters {
 struct Hunt {
     reads: AtomicU64,
     hedges: AtomicU64,
+    ended: AtomicU64,
+    /// Since the last read ended, of reads that began after that.
+    hedges_with_no_reply: AtomicU64,
     under_way: AtomicU64,
     most_under_way: AtomicU64,
     few_left: Notify,
 }
 
 /// Counts as under way until dropped.
-pub(crate) struct HuntRead<'a>(&'a Hunt);
+pub(crate) struct HuntRead<'a> {
+    hunt: &'a Hunt,
+    /// How many of the hunt's reads had ended when it began.
+    ended_before: u64,
+}
 
 impl HuntRead<'_> {
     pub async fn is_among_the_last(&self, not_before: Instant) {
         loop {
-            let few_left = self.0.few_left.notified();
+            let few_left = self.hunt.few_left.notified();
             if !self.are_few_left() {
                 few_left.await;
             }
@@ -57,16 +66,34 @@ impl HuntRead<'_> {
         }
     }
 
+    /// False if its hunt has had all that it may.
+    pub fn take_hedge(&self, reason: Reason) -> bool {
+        let Hunt { reads, hedges, ended, hedges_with_no_reply, .. } = self.hunt;
+        let take = |taken: &AtomicU64, most| {
+            taken.fetch_update(Relaxed, Relaxed, |it| (it < most).then_some(it + 1)).is_ok()
+        };
+        let (free, one_in) = match reason {
+            Reason::AmongTheLast => HEDGES_OF_THE_LAST,
+            Reason::Late => HEDGES_WHEN_LATE,
+            Reason::FarOverdue => HEDGES_WHEN_OVERDUE,
+        };
+        let is_overtaken = ended.load(Relaxed) > self.ended_before || reason == Reason::AmongTheLast;
+        (is_overtaken || take(hedges_with_no_reply, HEDGES_WITH_NO_REPLY))
+            && take(hedges, free + reads.load(Relaxed) / one_in)
+    }
+
     fn are_few_left(&self) -> bool {
-        self.0.under_way.load(Relaxed) * LAST_ONE_IN <= self.0.most_under_way.load(Relaxed)
+        self.hunt.under_way.load(Relaxed) * LAST_ONE_IN <= self.hunt.most_under_way.load(Relaxed)
     }
 }
 
 impl Drop for HuntRead<'_> {
     fn drop(&mut self) {
-        self.0.under_way.fetch_sub(1, Relaxed);
+        self.hunt.under_way.fetch_sub(1, Relaxed);
+        self.hunt.ended.fetch_add(1, Relaxed);
+        self.hunt.hedges_with_no_reply.store(0, Relaxed);
         if self.are_few_left() {
-            self.0.few_left.notify_waiters();
+            self.hunt.few_left.notify_waiters();
         }
     }
 }
@@ -114,20 +141,7 @@ impl ReadCounters {
     pub(crate) fn count_under_way(&self) -> Option<HuntRead<'_>> {
         let hunt = self.hunt.as_deref()?;
         hunt.most_under_way.fetch_max(hunt.under_way.fetch_add(1, Relaxed) + 1, Relaxed);
-        Some(HuntRead(hunt))
-    }
-
-    /// False if its hunt has had all that it may.
-    pub(crate) fn take_hedge(&self, reason: Reason) -> bool {
-        self.hunt.as_deref().is_none_or(|Hunt { reads, hedges, .. }| {
-            let (free, one_in) = match reason {
-                Reason::AmongTheLast => HEDGES_OF_THE_LAST,
-                Reason::Late => HEDGES_WHEN_LATE,
-                Reason::FarOverdue => HEDGES_WHEN_OVERDUE,
-            };
-            let most = free + reads.load(Relaxed) / one_in;
-            hedges.fetch_update(Relaxed, Relaxed, |taken| (taken < most).then_some(taken + 1)).is_ok()
-        })
+        Some(HuntRead { hunt, ended_before: hunt.ended.load(Relaxed) })
     }
 
     pub(crate) fn note_request(&self, is_hedge: bool) {

@@ -212,10 +212,11 @@ impl Reader {
             Priority::Background => Rank::LAST,
         };
         let attempt = |hedge| self.attempt((path, &options, rank), hedge, room.as_ref());
-        let permit = |reason| {
-            !self.ranges.as_ref().is_some_and(|it| it.lacks_connections()) && self.counters.take_hedge(reason)
-        };
         let of_a_hunt = self.counters.count_under_way();
+        let permit = |reason| {
+            !self.ranges.as_ref().is_some_and(|it| it.lacks_connections())
+                && of_a_hunt.as_ref().is_none_or(|it| it.take_hedge(reason))
+        };
         let hedged = || self.hedger.run_if(permit, of_a_hunt.as_ref(), bytes, attempt);
         Ok(persist(self.traffic.reads(self.priority, rank), rank, &self.counters.held, hedged).await?)
     }
@@ -338,6 +339,16 @@ mod tests {
             unreachable!()
         };
         assert!(hedges <= 20 && free_hedges > 40 && 10 * wait < 12 * free_wait);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_hunt_sends_two_hedges_a_round_to_a_store_that_answers_nothing() {
+        let inner = Arc::new(InMemory::new());
+        inner.put(&"a".into(), "0".into()).await.unwrap();
+        let slow = Faults { stall_rate: 1.0, stall: Duration::from_secs(2), ..Faults::default() };
+        let store: Store = Arc::new(FaultyStore::new(inner, 1, slow));
+        let hedger = Arc::new(HedgePolicy::EAGER.into());
+        assert!(hunts((&store, &hedger), ReadCounters::of_a_hunt, 1).await[0].1 <= 4);
     }
 
     #[tokio::test(start_paused = true)]

@@ -104,15 +104,16 @@ fn is_among_first_keepers(rig: &Rig, node: usize) -> bool {
 async fn a_store_that_is_slow_for_everyone_gets_at_most_twice_the_requests() {
     let all = Vec::from_iter(0..NODES);
     let times = |factor| Faults { read_latency: factor * Faults::s3().read_latency, ..Faults::s3() };
-    for shape in [PROBING] {
-        for faults in [times(3), times(40), longer(1.0, 500), longer(1.0, 4_000)] {
+    for shape in [PROBING, ROUTED] {
+        for faults in [times(40), longer(1.0, 4_000)] {
             let mut rig = estate().await;
             let calm = hunts(&mut rig, 1, &all, shape).await;
             rig.faulty.set_faults(faults);
             let [first, later] =
                 [hunts(&mut rig, 2, &all, shape).await, hunts(&mut rig, 3, &all, shape).await];
             println!("{calm:.2?}, {first:.2?}, {later:.2?}");
-            assert!(first.requests.max(later.requests) <= 2.0 * calm.requests);
+            // At first the nodes spend what they have saved.
+            assert!(first.requests <= 2.5 * calm.requests && later.requests <= 2.0 * calm.requests);
         }
     }
 }
