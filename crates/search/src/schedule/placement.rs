@@ -1,8 +1,8 @@
 //! Which node runs a slice. One `Placement` serves all of a node's queries, so what one query learns about
 //! load and failures helps the next.
 //!
-//! A large cluster is cut into groups. A node talks only to its own group and to one relay in each other
-//! group: 78 nodes of 1,000. A group is large enough to do a hunt's probes without a relay.
+//! A large cluster is cut into groups. A node talks only to its own group, filled up to 64 nodes, and to one relay in each other
+//! group: 79 nodes of 1,000. That is enough to do a hunt's probes without a relay.
 //! Groups and relays change little when members come and go, so the connections to them stay useful.
 
 use std::collections::HashMap;
@@ -36,7 +36,7 @@ pub struct Peer {
 /// The cluster as one node sees it.
 #[derive(Debug)]
 pub struct Neighbours {
-    /// This node's group, starting with itself.
+    /// This node's group, starting with itself, and filled up from the next.
     group: Vec<Peer>,
     /// Every group, each in this node's order of preference. Empty if there is only one.
     groups: Vec<Vec<Peer>>,
@@ -63,7 +63,9 @@ impl Neighbours {
         groups.iter_mut().for_each(|group| group.sort_by_cached_key(preference));
         let own = groups.iter().position(|group| group[0].address == me.address).unwrap_or(0);
         groups.rotate_left(own);
-        Self { group: groups[0].clone(), groups: if count > 1 { groups } else { Vec::new() }, cores }
+        // A hunt's cores must not halve when the number of groups doubles.
+        let group = groups.iter().flatten().take(LARGEST_GROUP).cloned().collect();
+        Self { group, groups: if count > 1 { groups } else { Vec::new() }, cores }
     }
 
     pub fn group_size(&self) -> usize {
@@ -262,6 +264,16 @@ mod tests {
         // A node at the edge of its group may end up in the next.
         let shares: Vec<_> = left.iter().step_by(10).map(kept).collect();
         assert!(shares.iter().sum::<f64>() > 0.8 * shares.len() as f64, "{shares:?}");
+    }
+
+    #[test]
+    fn a_hunt_reaches_as_many_nodes_whatever_the_size_of_a_group() {
+        for nodes in [65, 240, 262, 520, 1000] {
+            let (neighbours, placement) = (cluster(nodes, 7), Placement::default());
+            let held = Vec::from_iter((0..100).map(|_| placement.assign(&neighbours, 1, &[], |_| false)));
+            assert_eq!(BTreeSet::from_iter(held.iter().map(|it| &it.node)).len(), LARGEST_GROUP);
+            assert!(BTreeSet::from_iter(neighbours.likely_peers()).len() < FAN_OUT);
+        }
     }
 
     #[test]
