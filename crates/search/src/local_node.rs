@@ -34,7 +34,8 @@ pub struct LocalNode {
     pub config: Config,
     pub index_url: String,
     pub peers: Arc<Peers>,
-    pub guesses: Guesses,
+    /// For hunts, and for bulk work.
+    pub guesses: [Guesses; 2],
     pub pool: Arc<Pool>,
     pub recall: Option<Recall>,
     pub groups: Arc<KnownGroups>,
@@ -68,7 +69,7 @@ impl LocalNode {
             sources: Arc::default(),
             filters,
             peers,
-            guesses: Guesses::default(),
+            guesses: Default::default(),
             pool,
             transport,
             jobs: LargeJobs::start(services),

@@ -92,7 +92,7 @@ impl Scatter {
         let mut ticks = interval_at(Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let neighbours = local.neighbours();
-        let mut watch = Watch::new(role, hedging, local.config.patience, local.guesses.clone());
+        let mut watch = Watch::new(role, hedging, local.config.patience);
         watch.own_delay = local.peers.usual_round_trip();
         Self {
             neighbours,
@@ -122,6 +122,7 @@ impl Scatter {
         let kind =
             Kind { probes: task.pieces.iter().all(|piece| piece.is_lookup()), relayed: task.workers > 1 };
         self.watch.is_hunt = !task.terms.lane.is_bulk();
+        self.watch.guesses = self.local.guesses[usize::from(task.terms.lane.is_bulk())].clone();
         self.watch.add(id, kind, task.weight() / task.workers as u64);
         self.spent.slices += u64::from(task.workers == 1);
         let slice = Slice {

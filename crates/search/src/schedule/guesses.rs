@@ -1,4 +1,4 @@
-//! What a node may spend on hedging hunts' slices that it has nothing to compare with.
+//! What a node may spend on hedging slices that it has nothing to compare with, and on hedges of relays and by them.
 //!
 //! Such a slice may be on a slow node, or the store may be slow for everyone, and only the hedge can tell. A small hunt is too
 //! short to learn from that, so its node does: a guess that wins pays for two more, and one that loses pays for none.

@@ -83,7 +83,7 @@ pub struct Watch {
     pub is_hunt: bool,
     now: Duration,
     slices: BTreeMap<SliceId, Slice>,
-    guesses: Guesses,
+    pub guesses: Guesses,
     total: Account,
     /// So that many small slices of reads do not pay for hedging the few large ones of probes.
     by_kind: BTreeMap<Kind, Account>,
@@ -127,7 +127,7 @@ impl Attempt {
 }
 
 impl Watch {
-    pub fn new(role: Role, hedging: bool, patience: Duration, guesses: Guesses) -> Self {
+    pub fn new(role: Role, hedging: bool, patience: Duration) -> Self {
         Self {
             role,
             hedging,
@@ -137,7 +137,7 @@ impl Watch {
             is_hunt: false,
             now: Duration::ZERO,
             slices: BTreeMap::new(),
-            guesses,
+            guesses: Guesses::default(),
             total: Account::default(),
             by_kind: BTreeMap::new(),
             latencies: BTreeMap::new(),
@@ -161,9 +161,7 @@ impl Watch {
                 attempts: Vec::new(),
             },
         );
-        if self.is_hunt {
-            self.guesses.launched(weight);
-        }
+        self.guesses.launched(weight);
     }
 
     pub fn started(&mut self, slice: SliceId, id: AttemptId) {
@@ -333,10 +331,11 @@ impl Watch {
             let worth_it = trouble > Trouble::Late
                 || is_advance
                 || (of_kind.hedged + 1) as f64 <= of_kind.earned(self.now) / 2.0;
-            let is_guess = self.is_hunt
-                && !is_last_chance
-                && !usual.contains_key(&slice.kind)
-                && (self.total.hedged + 1) as f64 > HEDGED_SHARE * self.total.launched as f64;
+            // A query's many relays must not each have its whole allowance, and repeating one repeats all its workers.
+            let is_direct = self.role == Role::Coordinator && !slice.kind.relayed;
+            let is_compared = is_direct && usual.contains_key(&slice.kind);
+            let is_earned = (self.total.hedged + 1) as f64 <= HEDGED_SHARE * self.total.launched as f64;
+            let is_guess = !(is_compared || is_earned || is_last_chance);
             if left >= 1.0
                 && worth_it
                 && (!is_guess || self.guesses.take(slice.weight, trouble > Trouble::Late))
@@ -400,7 +399,7 @@ mod tests {
     const PATIENCE: Duration = Duration::from_secs(30);
 
     fn watching(slices: u64, hedging: bool) -> Watch {
-        let mut watch = Watch::new(Role::Coordinator, hedging, PATIENCE, Guesses::default());
+        let mut watch = Watch::new(Role::Coordinator, hedging, PATIENCE);
         for slice in 0..slices {
             watch.add(slice, KIND, 1);
             watch.started(slice, slice);

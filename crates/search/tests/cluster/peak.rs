@@ -158,6 +158,23 @@ async fn a_sweep_does_not_wait_behind_scans_that_get_no_core() {
     assert!(seconds[1] < 2.0 * seconds[0]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn relays_do_not_feed_a_store_that_all_their_workers_wait_for() {
+    let mut rig = Rig::new(72).await;
+    rig.publish((0..10).map(|n| (0..100).map(|f| file(n * 100 + f, 2, 0..1000)).collect()).collect()).await;
+    sleep(Duration::from_secs(5)).await;
+    rig.faulty.set_faults(Faults { spacing: Duration::from_millis(8), ..Faults::s3() });
+    let tuning = Tuning { workers: Some(500), ..Tuning::default() };
+    let answer = rig.search(SearchRequest { tuning, is_background: true, ..request(BUSY) }).await;
+    answer.assert_exact(&scan(&rig.entries, |entry| entry.address == BUSY));
+    let stats = answer.summary.stats;
+    println!(
+        "{} hedges of {} slices, {} requests, {:.1} s",
+        stats.hedges, stats.slices, stats.store_requests, stats.elapsed_seconds
+    );
+    assert!(2 * stats.store_requests < 3 * 1_000);
+}
+
 /// Each node runs for about a second, and then stands still for about 0.4 s.
 #[tokio::test(start_paused = true)]
 async fn starved_nodes_are_not_given_all_their_work_again() {
