@@ -2,7 +2,7 @@
 //!
 //! A node whose reads hang still renews its leases. So once a lane's queue is empty, a node with a free thread
 //! is given the same files, and the ledger takes whichever commit comes first. New files do not wait for their deadline
-//! if their holder has fallen silent.
+//! if their holder has fallen silent, nor for an empty queue if they are *stuck*: late even by what leases take just now.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -41,7 +41,18 @@ pub(super) struct Deadlines {
     late: BTreeMap<LeaseId, LeaseTerm>,
     /// Passed on, while their first holders are still at them.
     relieved: BTreeMap<LeaseId, LeaseTerm>,
+    /// By node, when the newest lease of new files began that it has done.
+    newest_done: HashMap<NodeAddress, Instant>,
     speeds: Speeds,
+    /// By what the cluster's leases had lately taken, as of the last tick.
+    stretch: f64,
+}
+
+/// Which leases a node may take over, beside those of silent holders.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Relief {
+    OfStuck,
+    OfLate,
 }
 
 fn time_for(work: u64, threads: u64) -> Duration {
@@ -68,7 +79,9 @@ impl Deadlines {
         self.running.retain(|id, _| is_held(*id));
         self.late.retain(|id, _| is_held(*id));
         self.relieved.retain(|_, term| is_alive(&term.holder));
+        self.newest_done.retain(|node, _| is_alive(node));
         self.speeds.forget(is_alive, now);
+        self.stretch = self.speeds.usual().max(1.0);
         self.late.extend(self.running.extract_if(.., |_, term| now - term.began > term.allowed));
     }
 
@@ -79,7 +92,10 @@ impl Deadlines {
     /// For a lease whose files are all done. A shared one shows nothing of its holder alone.
     pub fn note_speed(&mut self, id: LeaseId, threads: impl Fn(&NodeAddress) -> u64, now: Instant) {
         let term = [&self.running, &self.late, &self.relieved].into_iter().find_map(|terms| terms.get(&id));
-        if let Some(term) = term.filter(|it| it.lane == Lane::Fresh && it.partners.is_empty()) {
+        let Some(term) = term.filter(|it| it.lane == Lane::Fresh) else { return };
+        let newest = self.newest_done.entry(term.holder.clone()).or_insert(term.began);
+        *newest = term.began.max(*newest);
+        if term.partners.is_empty() {
             let expected = WAITS_OF_A_LEASE + time_for(term.work, threads(&term.holder));
             self.speeds.note(&term.holder, now - term.began, expected);
         }
@@ -111,17 +127,31 @@ impl Deadlines {
         terms.find(|(_, term)| term.lane == lane && self.silent.contains(&term.holder)).map(|(id, _)| *id)
     }
 
+    /// A busy cluster misses every deadline, and must not do its work twice for that.
+    fn stuck(&self, now: Instant) -> impl Iterator<Item = (&LeaseId, &LeaseTerm)> {
+        let is_stuck = move |term: &LeaseTerm| now - term.began > term.allowed.mul_f64(self.stretch);
+        self.late.iter().filter(move |(_, term)| term.lane == Lane::Fresh && is_stuck(term))
+    }
+
+    /// Only a node that has been through a later lease has shown that it would do better.
+    fn stuck_for(&self, node: &NodeAddress, now: Instant) -> Option<LeaseId> {
+        let newest_done = *self.newest_done.get(node)?;
+        self.stuck(now).find(|(_, term)| term.holder != *node && term.began < newest_done).map(|(id, _)| *id)
+    }
+
     /// Gives `node` a late lease under a new ID. Returns the old one, and whether its holder is silent. Files that
     /// have used up their time may be slow for everyone, so each successor gets twice as long.
     pub fn pass_on(
         &mut self,
         lane: Lane,
+        relief: Relief,
         node: &NodeAddress,
         id: LeaseId,
         now: Instant,
     ) -> Option<(LeaseId, bool)> {
         let ((old, term), factor) = match self.held_by_silent(lane) {
             Some(old) => (self.running.remove_entry(&old)?, 1),
+            None if relief == Relief::OfStuck => (self.late.remove_entry(&self.stuck_for(node, now)?)?, 2),
             None => {
                 (self.late.extract_if(.., |_, term| term.lane == lane && term.holder != *node).next()?, 2)
             }
@@ -131,7 +161,7 @@ impl Deadlines {
             from = term.holder,
             to = node,
             seconds,
-            "a lease is overdue, and goes to an idle node too"
+            "a lease is overdue, and goes to another node too"
         );
         let (holder, sources, allowed) = (node.clone(), term.sources.clone(), term.allowed * factor);
         self.running
@@ -141,8 +171,12 @@ impl Deadlines {
         Some((old, is_silent))
     }
 
-    pub fn has_late(&self, lane: Lane) -> bool {
-        self.late.values().any(|term| term.lane == lane) || self.held_by_silent(lane).is_some()
+    pub fn needs(&self, relief: Relief, lane: Lane, now: Instant) -> bool {
+        self.held_by_silent(lane).is_some()
+            || match relief {
+                Relief::OfStuck => self.stuck(now).next().is_some(),
+                Relief::OfLate => self.late.values().any(|term| term.lane == lane),
+            }
     }
 
     pub fn is_on_time(&self, id: LeaseId) -> bool {

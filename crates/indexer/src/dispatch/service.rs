@@ -15,7 +15,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lease_queue::{LeaseQueue, TICK};
-use super::overdue::Deadlines;
+use super::overdue::{Deadlines, Relief};
 use super::partners::{self, Candidate};
 use super::stale_files::StaleFiles;
 use super::throughput::Throughput;
@@ -273,9 +273,7 @@ impl Dispatcher {
             self.put_least_busy_first(now);
         }
         // They have waited longer than any in the queue.
-        if self.deadlines.held_by_silent(Lane::Fresh).is_some() {
-            self.relieve_slow_nodes(Lane::Fresh, now);
-        }
+        self.relieve_slow_nodes(Lane::Fresh, Relief::OfStuck, now);
         for lane in Lane::ALL {
             self.serve_waiters(
                 lane,
@@ -292,7 +290,7 @@ impl Dispatcher {
                 },
                 now,
             );
-            self.relieve_slow_nodes(lane, now);
+            self.relieve_slow_nodes(lane, Relief::OfLate, now);
         }
     }
 
@@ -326,15 +324,19 @@ impl Dispatcher {
         }
     }
 
-    fn relieve_slow_nodes(&mut self, lane: Lane, now: Instant) {
-        if !self.deadlines.has_late(lane) || self.waiters[lane as usize].iter().all(VecDeque::is_empty) {
+    fn relieve_slow_nodes(&mut self, lane: Lane, relief: Relief, now: Instant) {
+        if self.waiters[lane as usize].iter().all(VecDeque::is_empty)
+            || !self.deadlines.needs(relief, lane, now)
+        {
             return;
         }
         // A node that asked only to fetch ahead may have fallen idle since.
         let leases = self.deadlines.leases_by_holder(lane);
         let pass_on = |dispatcher: &mut Self, node: &NodeAddress, id| {
             let has_room = leases.get(node).is_none_or(|leases| *leases < dispatcher.nodes[node].1);
-            let late = has_room.then(|| dispatcher.deadlines.pass_on(lane, node, id, now)).flatten();
+            // In a full cluster none has a free thread, and a busy one does better than waiting for that.
+            let may = has_room || relief == Relief::OfStuck;
+            let late = may.then(|| dispatcher.deadlines.pass_on(lane, relief, node, id, now)).flatten();
             Continue(late.and_then(|(late, is_silent)| dispatcher.lease_queue.reissue(late, id, is_silent)))
         };
         self.serve_waiters(lane, pass_on, now);
@@ -685,6 +687,54 @@ mod tests {
                     "{wait:?}: {nodes} nodes of {threads} threads, shared: {is_shared}"
                 );
             }
+        }
+    }
+
+    /// Six nodes of one thread hold two leases each for two minutes, and the queue never empties. A lease takes so many
+    /// ticks, by its node and number. Gives the longest time from a file's first lease to its end, and how many were leased again.
+    fn on_full_cores(ticks: impl Fn(usize, u32) -> u32) -> (Duration, usize) {
+        let (mut dispatcher, start) = (dispatcher(), Instant::now());
+        let nodes = Vec::from_iter((0..6).map(|number| format!("node{number}")));
+        dispatcher.follow_members(nodes.iter().map(|node| Member::new(node, 1)).collect());
+        let mut jobs = vec![Vec::<(Lease, u32)>::new(); nodes.len()];
+        let (mut first_leased, mut longest, mut leased, mut again) = (HashMap::new(), 0, 0, 0);
+        for tick in 0..240 {
+            let now = start + TICK * tick;
+            dispatcher.tick(TICK, now, |_| true);
+            for (number, (node, jobs)) in nodes.iter().zip(&mut jobs).enumerate() {
+                for (lease, _) in jobs.extract_if(.., |(_, until)| *until <= tick) {
+                    first_leased.remove(&lease.files[0].task.key);
+                    dispatcher.finish(Finish { lease: lease.id, outcomes: vec![Outcome::Done] }, now);
+                }
+                let leases = jobs.iter().map(|(lease, _)| lease.id).collect();
+                dispatcher.heartbeat(Heartbeat { node: node.clone(), leases }, now);
+                if jobs.len() < 2 {
+                    offer(&mut dispatcher, &leased.to_string(), 70);
+                    let want =
+                        Want { node: node.clone(), threads: 1, lane: Lane::Fresh, idle: jobs.is_empty() };
+                    let lease = dispatcher.wait(want, now).try_recv().unwrap();
+                    again += usize::from(
+                        *first_leased.entry(lease.files[0].task.key.clone()).or_insert(tick) < tick,
+                    );
+                    jobs.push((lease, tick + ticks(number, leased)));
+                    leased += 1;
+                }
+            }
+            longest = first_leased.values().map(|since| tick - since).fold(longest, u32::max);
+        }
+        (TICK * longest, again)
+    }
+
+    #[test]
+    fn the_files_of_a_hung_node_go_to_the_others_though_none_is_ever_idle() {
+        let (longest, again) = on_full_cores(|node, lease| if node == 0 { 1_000 } else { 5 + lease % 3 });
+        assert!(longest.as_secs() < 15 && again == 2, "{longest:?}, {again}");
+    }
+
+    #[test]
+    fn a_full_cluster_that_misses_every_deadline_does_nothing_twice() {
+        for least in [10, 20, 60] {
+            assert_eq!(on_full_cores(|_, lease| least + lease * 7 % least).1, 0, "{least}");
         }
     }
 }

@@ -45,10 +45,15 @@ impl Speeds {
         });
     }
 
+    /// How many times as long as expected the cluster's leases have lately taken. It is no number before the first.
+    pub fn usual(&self) -> f64 {
+        let sum = |of: fn(&Record) -> f64| self.nodes.values().map(of).sum::<f64>();
+        sum(|it| it.took) / sum(|it| it.expected)
+    }
+
     /// Each with how many times as long as the others it takes.
     pub fn slow_nodes(&self) -> impl Iterator<Item = (&NodeAddress, f64)> {
-        let sum = |of: fn(&Record) -> f64| self.nodes.values().map(of).sum::<f64>();
-        let usual = sum(|it| it.took) / sum(|it| it.expected);
+        let usual = self.usual();
         let slowness =
             move |it: &Record| (it.took / usual + PRESUMED_SECONDS) / (it.expected + PRESUMED_SECONDS);
         self.nodes.iter().map(move |(node, record)| (node, slowness(record))).filter(|(_, it)| *it > NOISE)
