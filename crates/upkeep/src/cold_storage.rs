@@ -126,7 +126,8 @@ impl Config {
             let standing = Standing { record, is_finished, expires_soon, has_new_objects };
             due.extend(standing.is_due(classes.all(), wanted, now).then_some((holding, wanted.name)));
         };
-        let retained_from = |source| policy::retained_from(snapshot, source);
+        let bounds = policy::Bounds::in_snapshot(snapshot);
+        let retained_from = |source| bounds.of(source);
         let mut routers = routers_in(snapshot);
         routers.retain(|router| router.is_wide());
         let routed = BTreeSet::from_iter(routers.iter().flat_map(|router| router.members.iter().copied()));

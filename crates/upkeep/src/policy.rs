@@ -4,6 +4,8 @@
 //! takes neighbours in time from one tier and lifts them at least one. The fifth tier is final, so
 //! merging rewrites a byte at most four times.
 
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use spoor_catalog::{Segment, Snapshot};
@@ -59,6 +61,8 @@ const STRAYS_FAN_IN: usize = 8;
 /// lately. One large merge then replaces two in a row, and a trickle, which is cheap to merge, never waits.
 const BYTES_PER_SECOND_OF_WAIT: u64 = 256 << 20;
 const WAIT_MAX: Duration = Duration::from_secs(30);
+/// Of a binary search among a thousand sources.
+const SEARCH_STEPS: usize = 10;
 
 /// A live segment that is neither damaged nor being merged.
 #[derive(Clone, Copy, Debug)]
@@ -96,6 +100,46 @@ pub fn retained_from(snapshot: &Snapshot, source: SourceId) -> Timestamp {
     snapshot.source(source).map_or(Timestamp::MAX, |state| state.expired_by())
 }
 
+/// [`retained_from`] of every source, for walks of all segments. Each may name thousands of sources.
+pub struct Bounds {
+    by_id: Vec<Timestamp>,
+    latest_first: Vec<SourceId>,
+}
+
+impl Bounds {
+    pub(crate) fn in_snapshot(snapshot: &Snapshot) -> Self {
+        Self::new(snapshot.sources().map(|state| (state.source.id, state.expired_by())))
+    }
+
+    /// Of the sources that have not been removed. IDs are given in turn, from 1.
+    pub fn new(sources: impl IntoIterator<Item = (SourceId, Timestamp)>) -> Self {
+        let mut by_id = vec![Timestamp::MIN];
+        for (SourceId(id), bound) in sources {
+            by_id.resize(by_id.len().max(id as usize + 1), Timestamp::MAX);
+            by_id[id as usize] = bound;
+        }
+        let mut latest_first = Vec::from_iter((0..by_id.len() as u32).map(SourceId));
+        latest_first.sort_unstable_by_key(|id| Reverse(by_id[id.0 as usize]));
+        Self { by_id, latest_first }
+    }
+
+    pub fn of(&self, source: SourceId) -> Timestamp {
+        self.by_id.get(source.0 as usize).copied().unwrap_or(Timestamp::MAX)
+    }
+
+    /// Whether any of its sources has expired some of its time. It goes through those, or through all that have expired
+    /// so much, whichever are fewer.
+    fn reach(&self, SegmentMeta { sources, time, .. }: &SegmentMeta) -> bool {
+        let reaches = |id: &SourceId| self.of(*id) >= time.from;
+        let reaching = &self.latest_first[..self.latest_first.partition_point(reaches)];
+        if reaching.len() * SEARCH_STEPS > sources.len() {
+            return sources.iter().any(reaches);
+        }
+        // The last may be past all that are known here.
+        sources.last().is_some_and(reaches) || reaching.iter().any(|id| sources.binary_search(id).is_ok())
+    }
+}
+
 /// Indexing one source of many again hides a few files in every segment, too few in each to count as waste. Gives
 /// those that must be rewritten to keep the sum in bounds, and the rest.
 fn split_off_longest_lists<'a>(candidates: &[Candidate<'a>]) -> (Vec<Candidate<'a>>, Vec<Candidate<'a>>) {
@@ -122,9 +166,31 @@ impl Policy {
         let (erased, candidates): (Vec<_>, Vec<_>) =
             free.map(|segment| Candidate::of(segment, snapshot)).partition(|it| it.must_be_purged(snapshot));
         let idle = !snapshot.segments().any(|segment| busy(segment.meta.id));
-        let mut merges = self.plan(&candidates, idle, |source| retained_from(snapshot, source), now);
+        let bounds = Bounds::in_snapshot(snapshot);
+        let candidates = self.without_settled(candidates, &bounds, now);
+        let mut merges = self.plan(&candidates, idle, |source| bounds.of(source), now);
         merges.extend(erased.into_iter().map(|it| Merge::of(&[it], it.meta.level, Reason::ErasedLines)));
         merges
+    }
+
+    /// Leaves out what cannot change the [plan](Self::plan): final segments that have lost nothing, which are nearly all
+    /// of a large index. One of each kind stays, to show that the index is large.
+    pub fn without_settled<'a>(
+        &self,
+        mut candidates: Vec<Candidate<'a>>,
+        bounds: &Bounds,
+        now: Timestamp,
+    ) -> Vec<Candidate<'a>> {
+        let mut kinds = BTreeSet::new();
+        candidates.retain(|it| {
+            let is_settled = self.tier(it.meta) == TIERS
+                && it.hidden_files == 0
+                && now.since(it.added_at) >= WAIT_MAX.max(self.quiet)
+                && !it.meta.holds_strays()
+                && !bounds.reach(it.meta);
+            !is_settled || kinds.insert((it.kind(), it.meta.holds_only_copies()))
+        });
+        candidates
     }
 
     /// Merges with no input in common, the current generation's and the lowest tier first. `idle` says that none is
@@ -393,6 +459,7 @@ impl<'a> Candidate<'a> {
         let TimeRange { from, to } = self.meta.time;
         let expired = |source: &SourceId| match retained_from(*source) {
             bound if bound >= to => 1.0,
+            bound if bound <= from => 0.0,
             // What had expired when the segment was written is not in it, whatever its time range says.
             bound => bound.since(from).min(now.since(self.added_at)).div_duration_f64(to.since(from)),
         };

@@ -11,7 +11,7 @@ use spoor_model::{ObjectId, SegmentId, SegmentMeta, SourceId, TimeRange, Timesta
 use spoor_segment::MAX_BLOCKS;
 use spoor_store::StorageClass;
 use spoor_upkeep::cold_storage::{ClassRecord, Setting, Standing};
-use spoor_upkeep::policy::{Candidate, Merge, Policy};
+use spoor_upkeep::policy::{Bounds, Candidate, Merge, Policy};
 use spoor_upkeep::router_policy::{Built, RouterPolicy, Routing};
 
 const DAY: i64 = 86_400;
@@ -609,4 +609,67 @@ fn a_router_has_stopped_growing_once_it_has_no_room_for_a_later_one() {
     assert_eq!(stopped(&[1_100, 1_300, 1_100, 200, 20], 4_000), [true, true, false, false, false]);
     assert_eq!(stopped(&[1_300], 1_300), [true]);
     assert_eq!(stopped(&[16_000, 1_300], 100_000), [true, false]);
+}
+
+#[test]
+fn settled_segments_are_passed_over_and_change_no_plan() {
+    let (policy, mut random) = (Policy::default(), StdRng::seed_from_u64(1));
+    let (mut passed_over, mut merges) = (0, 0);
+    for _ in 0..300 {
+        let expiring = [0.0, 0.01, 0.5][random.random_range(0..3)];
+        let bound = |id| match random.random_bool(expiring) {
+            true => random
+                .random_bool(0.7)
+                .then(|| (id, Timestamp::from_seconds(random.random_range(0..999) * DAY))),
+            false => Some((id, Timestamp::MIN)),
+        };
+        let known = BTreeMap::from_iter((1..=100).map(SourceId).filter_map(bound));
+        let segments = Vec::from_iter((0..random.random_range(0..80)).map(|id| {
+            let (from, share) = (random.random_range(0..990) * DAY, [0.02, 0.9][random.random_range(0..2)]);
+            let level =
+                [0, 1, 4, 4, 4, 4 | SegmentMeta::STRAYS, 4 | SegmentMeta::COPIES][random.random_range(0..7)];
+            let sources = (1..=random.random_range(100..=101)).map(SourceId).collect::<Vec<_>>();
+            let sources = sources.into_iter().filter(|_| random.random_bool(share)).collect();
+            SegmentMeta { sources, ..segment(id, from, from + DAY, 1 << random.random_range(20..43), level) }
+        }));
+        let all = Vec::from_iter(segments.iter().map(|meta| Candidate {
+            meta,
+            hidden_files: if random.random_bool(0.05) { 3 } else { 0 },
+            added_at: NOW.minus(Duration::from_secs(1 << random.random_range(0..30))),
+            is_internal: random.random_bool(0.1),
+            is_cold: random.random_bool(0.2),
+        }));
+        let bounds = Bounds::new(known.clone());
+        let some = policy.without_settled(all.clone(), &bounds, NOW);
+        let plan = policy.plan(&all, true, |id| known.get(&id).copied().unwrap_or(Timestamp::MAX), NOW);
+        assert_eq!(policy.plan(&some, true, |id| bounds.of(id), NOW), plan);
+        (passed_over, merges) = (passed_over + all.len() - some.len(), merges + plan.len());
+    }
+    assert!(passed_over > 1_000 && merges > 1_000, "{passed_over}, {merges}");
+}
+
+#[test]
+#[ignore = "it times a plan for journal/catalog-cpu.md, and needs 400 MB"]
+fn planning_the_large_estate() {
+    let sources = Vec::from_iter((1..=2_000).map(SourceId));
+    let finished = |id: i64| segment(id as u64, id * 1_800, id * 1_800 + 1_800, 3 << 40, 4);
+    let segments =
+        Vec::from_iter((0..46_000).map(|id| SegmentMeta { sources: sources.clone(), ..finished(id) }));
+    let all = Vec::from_iter(segments.iter().map(|meta| Candidate {
+        meta,
+        hidden_files: 0,
+        added_at: meta.time.to,
+        is_internal: false,
+        is_cold: false,
+    }));
+    for (short_lived, policy) in [0, 200].map(|count| (count, Policy::default())) {
+        let bound = |id: SourceId| Timestamp::from_seconds(if id.0 <= short_lived { 900 * DAY } else { -1 });
+        let known = BTreeMap::from_iter(sources.iter().map(|id| (*id, bound(*id))));
+        let began = std::time::Instant::now();
+        let plan = policy.plan(&all, true, |id| known[&id], NOW);
+        let (before, bounds) = (began.elapsed(), Bounds::new(known));
+        let some = policy.without_settled(all.clone(), &bounds, NOW);
+        assert_eq!(policy.plan(&some, true, |id| bounds.of(id), NOW), plan);
+        println!("{short_lived} short-lived sources: {before:?}, then {:?}", began.elapsed() - before);
+    }
 }
