@@ -18,6 +18,8 @@ const SUPPORT_LAPSE: Duration = Duration::from_millis(1_500);
 const MEMBERSHIP_LAPSE: Duration = Duration::from_secs(3);
 /// A node that fell silent may have been replaced for good, so it is not reported for ever.
 const SILENCE_REPORTED: Duration = Duration::from_secs(3_600);
+/// A leader that has not looked at its roster for longer was paused or starved, and could hear nobody.
+const INATTENTION_MAX: Duration = HEARTBEAT_INTERVAL;
 const CHANGES_KEPT: usize = 1_024;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -100,6 +102,7 @@ pub struct Roster {
     pin_lease: Duration,
     /// Until then, a node may hold a pin that only an earlier leader heard of.
     pins_known_from: Instant,
+    attended: Option<Instant>,
 }
 
 impl Roster {
@@ -121,6 +124,7 @@ impl Roster {
             changes: VecDeque::new(),
             pin_lease,
             pins_known_from: if first_leader { now } else { now + pin_lease },
+            attended: None,
         }
     }
 
@@ -165,7 +169,19 @@ impl Roster {
         }
     }
 
-    pub fn expire(&mut self, now: Instant) {
+    /// To be called several times a second. The time for which the leader itself stood still is no node's silence.
+    pub fn take_attendance(&mut self, now: Instant) {
+        let stood_still = now - self.listening_until(now);
+        self.nodes.values_mut().for_each(|node| node.heard = now.min(node.heard + stood_still));
+        self.attended = Some(now);
+        self.expire(now);
+    }
+
+    fn listening_until(&self, now: Instant) -> Instant {
+        self.attended.map_or(now, |at| now.min(at + INATTENTION_MAX))
+    }
+
+    fn expire(&mut self, now: Instant) {
         let mut left = Vec::new();
         for (address, node) in self.nodes.iter_mut().filter(|(_, node)| now - node.heard > MEMBERSHIP_LAPSE) {
             if std::mem::take(&mut node.is_expected) {
@@ -227,12 +243,13 @@ impl Roster {
     }
 
     pub fn support(&self, now: Instant) -> u32 {
+        let now = self.listening_until(now);
         self.nodes.values().filter(|node| now - node.heard <= SUPPORT_LAPSE).count() as u32
     }
 
     /// Those that have missed so many heartbeats, whether or not they are still listed.
     pub fn unheard(&self, heartbeats: u32, now: Instant) -> impl Iterator<Item = &NodeAddress> {
-        let silence = HEARTBEAT_INTERVAL * (heartbeats + 1);
+        let (silence, now) = (HEARTBEAT_INTERVAL * (heartbeats + 1), self.listening_until(now));
         self.nodes.iter().filter(move |(_, node)| now - node.heard > silence).map(|(address, _)| address)
     }
 

@@ -296,3 +296,16 @@ async fn many_nodes_that_a_slow_store_is_slow_to_admit_depose_nobody() {
         assert!(nodes[0].is_leader() && nodes[0].members().len() == 7, "{stall:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_stood_still_drops_only_those_that_stay_silent() {
+    let cluster = Cluster::new();
+    let nodes = cluster.start_all(5).await;
+    cluster.kill(&nodes[4]);
+    // As when the host of them all is paused.
+    tokio::time::advance(Duration::from_secs(20)).await;
+    let mut lists = nodes[0].member_changes();
+    let first = lists.wait_for(|members| members.len() < 5).await.unwrap().clone();
+    assert!(first.iter().eq(nodes[..4].iter().map(|node| node.me())), "{first:?}");
+    assert!(nodes[0].is_leader());
+}

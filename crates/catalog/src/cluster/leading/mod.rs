@@ -47,6 +47,7 @@ pub async fn lead(
     node.admit();
     tokio::select! {
         biased;
+        never = sequencer::take_attendance(&leader) => never,
         ended = sequencer::run(node, &leader, queue) => ended,
         () = node.epoch_ends(epoch) => Ok(()),
     }

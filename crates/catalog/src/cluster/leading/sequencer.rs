@@ -60,10 +60,7 @@ pub async fn run(
     loop {
         let first = tokio::select! {
             biased;
-            _ = ticks.tick() => {
-                sequencer.take_attendance();
-                None
-            }
+            _ = ticks.tick() => None,
             () = leader.resign.cancelled() => None,
             proposal = sequencer.queue.recv() => proposal,
         };
@@ -73,11 +70,15 @@ pub async fn run(
     }
 }
 
-impl Sequencer<'_> {
-    fn take_attendance(&self) {
-        self.leader.roster.lock().expire(Instant::now());
+/// Beside the turns, however long the store holds one up.
+pub async fn take_attendance<T>(leader: &Leader) -> T {
+    loop {
+        leader.roster.lock().take_attendance(Instant::now());
+        sleep(TICK).await;
     }
+}
 
+impl Sequencer<'_> {
     /// Whether this node still leads.
     async fn turn(&mut self, first: Option<Proposal>) -> Result<bool, CatalogError> {
         let support = self.leader.roster.lock().support(Instant::now());
@@ -204,10 +205,7 @@ impl Sequencer<'_> {
         let (replica, started) = (&self.node.replica, Instant::now());
         let silent_since = |since| *self.leader.store_silent_since.lock() = since;
         let moments = stream::repeat(()).then(|()| sleep(STALLED_REQUEST_PROBE));
-        let probes = moments.map(|()| {
-            self.take_attendance();
-            replica.confirm()
-        });
+        let probes = moments.map(|()| replica.confirm());
         let mut probes = pin!(probes.buffer_unordered(PROBES_IN_FLIGHT));
         let watch_probes = async {
             loop {
