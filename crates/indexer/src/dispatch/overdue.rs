@@ -21,6 +21,8 @@ const SLOW_WORK_PER_SECOND: f64 = 40e6;
 const WAITS_OF_A_LEASE: Duration = Duration::from_millis(500);
 /// Nodes are ranked by when they would be done with one more file of about this time, which is a large one's.
 const NEXT_FILE_TAKES: Duration = Duration::from_millis(1_500);
+/// Of what a lease of that size has lately taken. The kinds of logs, and the jobs beside one, explain less.
+const STUCK_AFTER_TIMES_THE_USUAL: f64 = 4.0;
 
 struct LeaseTerm {
     holder: NodeAddress,
@@ -31,6 +33,12 @@ struct LeaseTerm {
     partners: Vec<NodeAddress>,
     began: Instant,
     allowed: Duration,
+}
+
+impl LeaseTerm {
+    fn expected(&self, threads: impl Fn(&NodeAddress) -> u64) -> Duration {
+        WAITS_OF_A_LEASE + time_for(self.work, threads(&self.holder))
+    }
 }
 
 #[derive(Default)]
@@ -44,8 +52,8 @@ pub(super) struct Deadlines {
     /// By node, when the newest lease of new files began that it has done.
     newest_done: HashMap<NodeAddress, Instant>,
     speeds: Speeds,
-    /// By what the cluster's leases had lately taken, as of the last tick.
-    stretch: f64,
+    /// Some of the late ones, as of the last tick.
+    stuck: Vec<LeaseId>,
 }
 
 /// Which leases a node may take over, beside those of silent holders.
@@ -81,8 +89,15 @@ impl Deadlines {
         self.relieved.retain(|_, term| is_alive(&term.holder));
         self.newest_done.retain(|node, _| is_alive(node));
         self.speeds.forget(is_alive, now);
-        self.stretch = self.speeds.usual().max(1.0);
         self.late.extend(self.running.extract_if(.., |_, term| now - term.began > term.allowed));
+    }
+
+    /// A busy cluster misses every deadline, and must not do its work twice for that.
+    pub fn find_stuck(&mut self, threads: impl Fn(&NodeAddress) -> u64, now: Instant) {
+        let stretch = STUCK_AFTER_TIMES_THE_USUAL * self.speeds.usual().max(1.0);
+        let is_stuck = |term: &LeaseTerm| now - term.began > term.expected(&threads).mul_f64(stretch);
+        let stuck = self.late.iter().filter(|(_, term)| term.lane == Lane::Fresh && is_stuck(term));
+        self.stuck = stuck.map(|(id, _)| *id).collect();
     }
 
     pub fn holder(&self, id: LeaseId) -> Option<&NodeAddress> {
@@ -96,8 +111,7 @@ impl Deadlines {
         let newest = self.newest_done.entry(term.holder.clone()).or_insert(term.began);
         *newest = term.began.max(*newest);
         if term.partners.is_empty() {
-            let expected = WAITS_OF_A_LEASE + time_for(term.work, threads(&term.holder));
-            self.speeds.note(&term.holder, now - term.began, expected);
+            self.speeds.note(&term.holder, now - term.began, term.expected(threads));
         }
     }
 
@@ -127,16 +141,11 @@ impl Deadlines {
         terms.find(|(_, term)| term.lane == lane && self.silent.contains(&term.holder)).map(|(id, _)| *id)
     }
 
-    /// A busy cluster misses every deadline, and must not do its work twice for that.
-    fn stuck(&self, now: Instant) -> impl Iterator<Item = (&LeaseId, &LeaseTerm)> {
-        let is_stuck = move |term: &LeaseTerm| now - term.began > term.allowed.mul_f64(self.stretch);
-        self.late.iter().filter(move |(_, term)| term.lane == Lane::Fresh && is_stuck(term))
-    }
-
     /// Only a node that has been through a later lease has shown that it would do better.
-    fn stuck_for(&self, node: &NodeAddress, now: Instant) -> Option<LeaseId> {
+    fn stuck_for(&self, node: &NodeAddress) -> Option<LeaseId> {
         let newest_done = *self.newest_done.get(node)?;
-        self.stuck(now).find(|(_, term)| term.holder != *node && term.began < newest_done).map(|(id, _)| *id)
+        let is_overtaken = |term: &LeaseTerm| term.holder != *node && term.began < newest_done;
+        self.stuck.iter().copied().find(|id| self.late.get(id).is_some_and(is_overtaken))
     }
 
     /// Gives `node` a late lease under a new ID. Returns the old one, and whether its holder is silent. Files that
@@ -151,7 +160,7 @@ impl Deadlines {
     ) -> Option<(LeaseId, bool)> {
         let ((old, term), factor) = match self.held_by_silent(lane) {
             Some(old) => (self.running.remove_entry(&old)?, 1),
-            None if relief == Relief::OfStuck => (self.late.remove_entry(&self.stuck_for(node, now)?)?, 2),
+            None if relief == Relief::OfStuck => (self.late.remove_entry(&self.stuck_for(node)?)?, 2),
             None => {
                 (self.late.extract_if(.., |_, term| term.lane == lane && term.holder != *node).next()?, 2)
             }
@@ -171,10 +180,10 @@ impl Deadlines {
         Some((old, is_silent))
     }
 
-    pub fn needs(&self, relief: Relief, lane: Lane, now: Instant) -> bool {
+    pub fn needs(&self, relief: Relief, lane: Lane) -> bool {
         self.held_by_silent(lane).is_some()
             || match relief {
-                Relief::OfStuck => self.stuck(now).next().is_some(),
+                Relief::OfStuck => !self.stuck.is_empty(),
                 Relief::OfLate => self.late.values().any(|term| term.lane == lane),
             }
     }

@@ -263,6 +263,7 @@ impl Dispatcher {
         self.polling_demand =
             self.health.values().filter_map(|(health, _)| health.polling).map(Polling::demand).sum();
         self.deadlines.tick(|id| self.lease_queue.is_held(id), |node| self.nodes.contains_key(node), now);
+        self.deadlines.find_stuck(|node| self.nodes.get(node).map_or(1, |it| it.1), now);
     }
 
     fn hand_out(&mut self, now: Instant) {
@@ -325,9 +326,7 @@ impl Dispatcher {
     }
 
     fn relieve_slow_nodes(&mut self, lane: Lane, relief: Relief, now: Instant) {
-        if self.waiters[lane as usize].iter().all(VecDeque::is_empty)
-            || !self.deadlines.needs(relief, lane, now)
-        {
+        if self.waiters[lane as usize].iter().all(VecDeque::is_empty) || !self.deadlines.needs(relief, lane) {
             return;
         }
         // A node that asked only to fetch ahead may have fallen idle since.
@@ -728,7 +727,7 @@ mod tests {
     #[test]
     fn the_files_of_a_hung_node_go_to_the_others_though_none_is_ever_idle() {
         let (longest, again) = on_full_cores(|node, lease| if node == 0 { 1_000 } else { 5 + lease % 3 });
-        assert!(longest.as_secs() < 15 && again == 2, "{longest:?}, {again}");
+        assert!(longest.as_secs() < 20 && again == 2, "{longest:?}, {again}");
     }
 
     #[test]
