@@ -55,3 +55,13 @@ Borrowing alone would hide a node that is broken for good. So the node goes on t
 
 Counting still waits 40 s for such a node. It also reads its own pages and writes, so reading for it would not be enough.
 That was tried: with its sections read by others, it still raised nothing for 40 s, since each upload is confirmed by a read. Others would have to confirm its batches and blobs too.
+
+## Over 25 s on full cores
+
+| What was late | Cause |
+|---|---|
+| Files, while a node's reads of logs hung | [Its leases waited for an idle node](bugs/hung_lease_waits_for_an_idle_node.md). That repeats with no lack of processors, and is mended |
+| Scans and sweeps | Where slow answers were sorted by kind, all 54 were these. Their workers [get only idle cores](priorities.md), and a probe at their niceness ran 8 to 31 times slower than alone |
+| Perhaps anything, after the leader was starved for 3 s | [It dropped every member](bugs/paused_leader_drops_every_member.md). That is mended, but no history shows that it was among the causes |
+
+The head of those checks was probably too small for [its loop](bounded-head.md). Their histories are gone, so the other slow answers stay untraced.
