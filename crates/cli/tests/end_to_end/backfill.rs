@@ -27,7 +27,7 @@ async fn answers_are_partial_until_the_old_files_are_read_but_only_for_their_tim
         assert!(ran.code == 3 && ran.err.contains("old files"), "{question:?}: {} {}", ran.code, ran.err);
     }
     // The gap reaches to 26 hours after the file landed, whatever its date.
-    for (hours, code) in [(25, 3), (26, 0)] {
+    for (hours, code) in [(25, 3), (26, 1)] {
         let from = jiff::Timestamp::now() + Duration::from_hours(hours) + Duration::from_secs(2);
         assert_eq!(
             user.run(&["search", "203.0.113.9", &format!("--from={from}")]).await.code,
