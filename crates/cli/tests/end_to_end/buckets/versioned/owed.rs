@@ -102,6 +102,8 @@ async fn a_version_that_was_replaced_on_purpose_is_not_owed_under_later_settings
     let reader = Reader::of(0..10).await;
     reader.user.ok(&["source", "set", "logs", "--overwrites=replace"]).await;
     reader.miss(&[10..20, 20..30], false).await;
+    // A node knows its bucket's time only to a second or two, and owes what may have landed after the change.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     reader.user.ok(&["source", "set", "logs", "--overwrites=keep"]).await;
     assert_eq!(lines_once_whole(&reader.user).await, 10);
 }
