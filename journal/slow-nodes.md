@@ -74,11 +74,11 @@ A slice on a node that was silent or out was sent again outside any budget, and 
 So a query has no more attempts under way than it once had slices, plus that budget. A slice that has been silent for a quarter of the patience is still sent, so that none is given up untried.
 
 Sixteen simulated nodes were each cut off for about 0.4 s in every 1.4. Three queries of 400 slices sent 2,072 again, and now send about 780, mostly as others end.
-That is still more than half. It was not run on real processes. When a third of the nodes fall silent, the slowest hunt takes 0.40 s as before, and on a leader that is cut off 0.51 s against 0.49.
+That is still more than half, and was [lowered later](needless-hedges.md#silent-nodes-and-starved-ones). It was not run on real processes. When a third of the nodes fall silent, the slowest hunt takes 0.40 s as before, and on a leader that is cut off 0.51 s against 0.49.
 
 ## A filter that hangs
 
-**This has not been fixed.** When the leader's zone of 36 machines was cut off, small hunts took up to 3.1 s, which is the longest wait for a keeper. Most ended together, a second after the last of them began, which is how long a keeper holds a filter that nobody asks about.
+**This was [mended later](late-keepers.md).** When the leader's zone of 36 machines was cut off, small hunts took up to 3.1 s, which is the longest wait for a keeper. Most ended together, a second after the last of them began, which is how long a keeper holds a filter that nobody asks about.
 So we infer that a few filters' builds hung. In simulation one such build holds every hunt until its read is hedged again, at 3.2 s.
 
 [Probing a hunt's last sixteenth](../experiments/large-hunts/README.md) once all keepers are late with it mends that case. But on a store that is slow for all, 60 hunts then made 141 requests, where 60 are allowed.
