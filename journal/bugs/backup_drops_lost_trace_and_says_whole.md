@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/save.rs:419 (copy_loose_objects takes whatever a listing of the index has, and only the authority is missed), and prune then deletes the last copy.
 
-**It stands.** No fix has been tried.
+**Fix.** An index never deletes what is under `traces/` or `rule-texts/`. If it lacks such an object, each backup keeps the earlier copy, names the object and exits with 3.
 
-**Test.** `known_issue_backup_drops_lost_trace_and_says_whole`, which is expected to fail.
+**Test.** `a_lost_trace_is_named_and_costs_only_itself` in `backup/tests/backup.rs`.

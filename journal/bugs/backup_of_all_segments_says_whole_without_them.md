@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: backup/src/save.rs:215-219 names a lost segment only if it held copies, and needed() leaves lost ones out under Segments::All too.
 
-**It stands.** No fix has been tried.
+**Fix.** The backup names each lost segment, exits with 3 and does not count as the last whole one. They are no reason to refuse it or to keep earlier backups, since a restored index has tens of thousands.
 
-**Test.** `known_issue_backup_of_all_segments_says_whole_without_them`, which is expected to fail.
+**Test.** `a_backup_of_all_segments_names_those_that_await_their_rebuild` in `backup/tests/backup.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: backup/src/save.rs:460-474 (alerts_copied) heeds is_trial only for the Restored register; a copy by other tools keeps the head's identity and terms, so descends_from holds.
 
-**It stands.** No fix has been tried.
+**Fix.** A trial continues only backups that were made after it became one.
 
-**Test.** `known_issue_copied_trial_takes_the_originals_backup_place`, which is expected to fail.
+**Test.** `a_copy_that_has_become_a_trial_backs_up_only_to_a_place_of_its_own` in `backup/tests/backup.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: catalog/src/state/objects.rs:42 spares every object born up to the newest unknown one, whatever its kind and although the backup names it (ledger.rs:289, image.rs:175).
 
-**It stands.** No fix has been tried.
+**Fix.** The old object of a batch that was rewritten is never spared. Objects of alerts that were recorded after the backup, which the restored catalog does not know, are still kept.
 
-**Test.** `known_issue_erased_alert_stays_after_restore_in_place`, which is expected to fail.
+**Test.** `a_restore_where_only_the_head_was_lost_keeps_the_segments_and_spares_their_successors` in `backup/tests/backup.rs`.

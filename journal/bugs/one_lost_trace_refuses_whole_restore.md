@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/restore.rs:195 refuses for any missing loose object.
 
-**It stands.** No fix has been tried.
+**Fix.** The restore names a missing trace or text of rules, goes on, and exits with 3.
 
-**Test.** `known_issue_one_lost_trace_refuses_whole_restore`, which is expected to fail.
+**Test.** `a_lost_trace_is_named_and_costs_only_itself` in `backup/tests/backup.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/restore.rs:198 puts the marker's bytes, with Restored.access (records.rs:29), into the lasting register backup/restored; node/src/node.rs also passes it in workers' arguments.
 
-**It stands.** No fix has been tried.
+**Fix.** Only the marker of a restore has the way to the backup, and that goes when the restore ends. An index that 0.5.0 restored keeps the ID, so change it.
 
-**Test.** `known_issue_restore_keeps_external_id_in_index`, which is expected to fail.
+**Test.** `the_way_to_a_backup_does_not_stay_in_the_restored_catalog` in `backup/tests/backup.rs`.

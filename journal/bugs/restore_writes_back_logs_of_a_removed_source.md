@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: backup/src/listing.rs:101-121: every object outside the known folders and the present sources is a loose object; restore.rs:184-196 writes them.
 
-**It stands.** No fix has been tried.
+**Fix.** At a bucket's root, backups and restores take only the folders that an index writes. Under a prefix or in a directory they still take every folder but a present source's, so that a new one cannot be forgotten. Logs of a removed source inside such an area are still copied.
 
-**Test.** `known_issue_restore_writes_back_logs_of_a_removed_source`, which is expected to fail.
+**Test.** `at_the_root_of_a_bucket_only_the_indexs_own_folders_are_backed_up` in `backup/tests/backup.rs`.

@@ -25,6 +25,9 @@ pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
 pub(crate) const LOOSE: &str = "other";
 /// The one loose object that an index never deletes.
 pub(crate) const AUTHORITY: &str = "cluster/authority.json";
+/// The folders of the others that are never deleted.
+const LASTING: [&str; 2] = ["traces", "rule-texts"];
+const CLUSTER: &str = "cluster";
 pub(crate) const CATALOG: &str = "catalog";
 const PAGE_OBJECTS: usize = 1_000;
 const FOLDERS_AT_ONCE: usize = 64;
@@ -96,26 +99,47 @@ pub(crate) async fn list_replaced(store: &Store) -> Result<Vec<ObjectMeta>, Erro
     Ok(listed.concat())
 }
 
+pub(crate) fn is_lasting(key: &str) -> bool {
+    key.split_once('/').is_some_and(|(folder, _)| LASTING.contains(&folder))
+}
+
+/// Which of the objects under an index's URL are its own.
+pub(crate) struct Area {
+    /// The folders of the sources that lie inside it.
+    logs: Vec<Path>,
+    /// The root of a bucket may hold anything else too, such as the logs of a source that has been removed.
+    is_shared: bool,
+}
+
+impl Area {
+    /// It is the folder above the audit log's.
+    pub fn of(snapshot: &Snapshot) -> Self {
+        let sources = || snapshot.sources().map(|state| &state.source);
+        let audit = sources().find(|it| it.is_internal());
+        let index = audit.and_then(|it| Location::parse(it.url.strip_suffix(&format!("/{AUDIT}"))?).ok());
+        let folders = sources().filter_map(|it| index.as_ref()?.prefix_of(&Location::parse(&it.url).ok()?));
+        Self {
+            logs: folders.filter(|it| !it.is_empty()).map(|it| object_path(&it)).collect(),
+            is_shared: matches!(&index, Some(Location::Bucket { prefix, .. }) if prefix.is_empty()),
+        }
+    }
+
+    pub fn owns(&self, key: &Path) -> bool {
+        let is_known = || LASTING.into_iter().chain([CLUSTER]).any(|it| key.prefix_matches(&it.into()));
+        !self.logs.iter().any(|it| key.prefix_matches(it)) && (!self.is_shared || is_known())
+    }
+}
+
 /// All of an index that the catalog does not name and that is no audit record, such as the nodes' sealed key. Nothing is
 /// known of them, so any may be overwritten or deleted.
-pub(crate) async fn loose_objects(index: &Store, logs: &[Path]) -> Result<Vec<ObjectMeta>, Error> {
+pub(crate) async fn loose_objects(index: &Store, area: &Area) -> Result<Vec<ObjectMeta>, Error> {
     let known = Vec::from_iter(ObjectKind::ALL.map(ObjectKind::folder).into_iter().chain([CATALOG, AUDIT]));
     let (mut loose, mut folders) = (Vec::new(), vec![Path::default()]);
     while let Some(folder) = folders.pop() {
         let ListResult { objects, common_prefixes, .. } = children(index, &folder).await?;
-        loose.extend(objects);
-        folders.extend(
-            common_prefixes.into_iter().filter(|it| !known.contains(&it.as_ref()) && !logs.contains(it)),
-        );
+        loose.extend(objects.into_iter().filter(|it| area.owns(&it.location)));
+        folders
+            .extend(common_prefixes.into_iter().filter(|it| !known.contains(&it.as_ref()) && area.owns(it)));
     }
     Ok(loose)
-}
-
-/// Those of the sources that lie inside the index area, which is the folder above the audit log's.
-pub(crate) fn log_folders(snapshot: &Snapshot) -> Vec<Path> {
-    let sources = || snapshot.sources().map(|state| &state.source);
-    let audit = sources().find(|it| it.is_internal());
-    let index = audit.and_then(|it| Location::parse(it.url.strip_suffix(AUDIT)?).ok());
-    let folders = sources().filter_map(|it| index.as_ref()?.prefix_of(&Location::parse(&it.url).ok()?));
-    folders.filter(|it| !it.is_empty()).map(|it| object_path(&it)).collect()
 }

@@ -12,7 +12,7 @@ use spoor_store::{ReadError, Store, object_path, put_immutable};
 use crate::Error;
 use crate::copier::{Copier, Counter};
 use crate::filling::Filling;
-use crate::listing::{is_folder, list_replaced, log_folders, loose_objects};
+use crate::listing::{Area, is_folder, is_lasting, list_replaced, loose_objects};
 use crate::manifest::{Backup, Manifest};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
@@ -179,23 +179,29 @@ impl Plan {
     /// Makes the catalog, in a time that grows only with the snapshot. Nodes may start once this returns.
     pub async fn begin(mut self, environment: &Environment) -> Result<Filling, Error> {
         self.mark_index().await?;
-        let (index, restored) = (&self.filling.index, encode(&self.restored));
-        // A backup of format 4 may hold logs.
-        let logs = log_folders(self.snapshot());
-        let is_own =
-            |name: &str| !is_folder(name) && !logs.iter().any(|it| object_path(name).prefix_matches(it));
+        // A backup of an earlier release may hold logs.
+        let (index, area) = (&self.filling.index, Area::of(self.snapshot()));
+        let is_own = |name: &str| !is_folder(name) && area.owns(&object_path(name));
         // One that has survived is no older than its copy.
-        let left = loose_objects(index, &logs).await?.into_iter().filter(|it| it.size > 0);
+        let left = loose_objects(index, &area).await?.into_iter().filter(|it| it.size > 0);
         let left = BTreeSet::from_iter(left.map(|it| it.location));
         for (name, copy) in self.backup.loose_objects.iter().filter(|(name, _)| is_own(name)) {
             let key = object_path(name);
             if !left.contains(&key)
                 && !self.filling.copier.copy_listed(&copy.key.as_str().into(), &key).await?
             {
-                return Err(Error::Refused(format!("the backup is damaged: its copy of {name} is missing")));
+                if !is_lasting(name) {
+                    return Err(Error::Refused(format!(
+                        "the backup is damaged: its copy of {name} is missing"
+                    )));
+                }
+                self.missing.insert(name.clone());
+                self.filling.missing.insert(name.clone());
             }
         }
-        self.revival.set_register(Restored::REGISTER, restored);
+        // Only the marker has the way to the backup, since that goes when the restore ends.
+        let restored = Restored { access: Default::default(), ..self.restored.clone() };
+        self.revival.set_register(Restored::REGISTER, encode(&restored));
         if self.missing.is_empty() {
             let Restored { url, taken_at, .. } = self.restored;
             self.revival.set_register(LastBackup::REGISTER, encode(&LastBackup { url, taken_at }));

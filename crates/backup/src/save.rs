@@ -23,7 +23,7 @@ use crate::changes::Changes;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
 use crate::listing::{
-    AUDIT, AUTHORITY, CATALOG, LOOSE, fingerprint, is_as_long, is_empty, list_replaced, log_folders,
+    AUDIT, AUTHORITY, Area, CATALOG, LOOSE, fingerprint, is_as_long, is_empty, is_lasting, list_replaced,
     loose_objects,
 };
 use crate::lost_copies::lost_copies;
@@ -74,6 +74,8 @@ pub struct Session {
     held: BTreeSet<Path>,
     /// Those of them that are not known to be as the last backup left them.
     doubted: BTreeSet<Path>,
+    /// What else the index lacks. It is reported, but is no reason to keep an earlier backup.
+    lacking: BTreeSet<String>,
 }
 
 enum Stop {
@@ -130,6 +132,7 @@ impl Session {
             checks: None,
             held,
             doubted: BTreeSet::new(),
+            lacking: BTreeSet::new(),
         })
     }
 
@@ -163,7 +166,7 @@ impl Session {
         let objects = if has_written { list_replaced(&self.target).await? } else { objects };
         self.manifest.fingerprints = objects.iter().filter(|it| is_sound(it)).map(fingerprint).collect();
         let Backup { number, taken_at, .. } = backup;
-        let (commit, missing) = (backup.catalog.seq(), backup.missing.clone());
+        let (commit, missing) = (backup.catalog.seq(), &backup.missing | &self.lacking);
         self.manifest.add(backup);
         self.manifest.save(&self.target, &self.environment).await?;
         if missing.is_empty() {
@@ -228,6 +231,9 @@ impl Session {
             changes.segments_with_copies.iter().filter(is_lost).map(|id| id.key(ObjectKind::Segment)),
         );
         drop(pin);
+        let lost =
+            ledger.snapshot().segments().filter(|it| it.is_lost() && self.manifest.segments == Segments::All);
+        self.lacking = lost.map(|it| it.meta.id.key(ObjectKind::Segment)).collect();
         missing.extend(self.copies_lost_by(&ledger).await?.iter().map(|id| id.key(ObjectKind::Segment)));
 
         let mut scrubbed = last.as_ref().map(|it| it.scrubbed.clone()).unwrap_or_default();
@@ -417,12 +423,12 @@ impl Session {
     }
 
     async fn copy_loose_objects(
-        &self,
+        &mut self,
         last: Option<&Backup>,
         snapshot: &Snapshot,
     ) -> Result<BTreeMap<String, LooseObject>, Error> {
         let mut copies = BTreeMap::new();
-        for object in loose_objects(&self.index, &log_folders(snapshot)).await? {
+        for object in loose_objects(&self.index, &Area::of(snapshot)).await? {
             let name = object_key(&object.location);
             let known = last.and_then(|last| last.loose_objects.get(&name));
             if let Some(copy) = known.filter(|copy| copy.etag.is_some() && copy.etag == object.e_tag)
@@ -435,6 +441,14 @@ impl Session {
             let key = format!("{LOOSE}/{:016x}", self.environment.random());
             if self.copier.copy_listed(&object.location, &key.as_str().into()).await? {
                 copies.insert(name, LooseObject { etag: object.e_tag, key });
+            }
+        }
+        for (name, copy) in last.into_iter().flat_map(|it| &it.loose_objects) {
+            // The index has lost it, so this is the only copy.
+            if is_lasting(name) && !copies.contains_key(name) && self.held.contains(&copy.key.as_str().into())
+            {
+                copies.insert(name.clone(), copy.clone());
+                self.lacking.insert(name.clone());
             }
         }
         Ok(copies)
@@ -459,9 +473,11 @@ impl Session {
 /// `None` unless the backups there are of this catalog's own past.
 fn alerts_copied(manifest: &Manifest, ledger: &Ledger) -> Option<Alerts> {
     let (now, restored) = (Image::of(ledger), Restored::of(ledger.snapshot()));
-    // Or the original would be refused its own place.
-    let restored = restored.filter(|_| !ledger.snapshot().is_trial());
-    if let Some(own) = manifest.unfinished.as_ref().filter(|it| now.descends_from(&it.catalog)) {
+    // What is older than a trial is its original's, which would be refused its own place.
+    let trial_since = ledger.snapshot().register(Snapshot::TRIAL).map(|it| it.version);
+    let restored = restored.filter(|_| trial_since.is_none());
+    let is_own_past = |image: &Image| now.descends_from(image) && trial_since <= Some(image.seq());
+    if let Some(own) = manifest.unfinished.as_ref().filter(|it| is_own_past(&it.catalog)) {
         return Some(own.clone());
     }
     let Some(last) = manifest.backups.last() else {
@@ -471,7 +487,7 @@ fn alerts_copied(manifest: &Manifest, ledger: &Ledger) -> Option<Alerts> {
             catalog: now,
         });
     };
-    let is_own = now.descends_from(&last.catalog) || restored.is_some_and(|it| it.image == last.catalog.id());
+    let is_own = is_own_past(&last.catalog) || restored.is_some_and(|it| it.image == last.catalog.id());
     let missing = last.missing.iter().filter(|key| key.starts_with(ObjectKind::Alerts.folder()));
     is_own.then(|| Alerts { through: last.alerts_through, missing: missing.cloned().collect(), catalog: now })
 }

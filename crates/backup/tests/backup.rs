@@ -576,6 +576,13 @@ async fn a_restore_where_only_the_head_was_lost_keeps_the_segments_and_spares_th
     }
     restored.commit(Command::FenceUploads { born_before: u64::MAX }).await;
     assert_eq!(restored.catalog.ledger().orphans(ObjectKind::Segment, &[successor]).await.unwrap(), []);
+
+    // It is no younger than those, but may hold an erased line.
+    let batch = restored.catalog.ledger().alert_batches(0).try_next().await.unwrap().unwrap();
+    let (replaces, object) = (batch.meta.object, restored.upload(ObjectKind::Alerts).await);
+    let meta = AlertBatchMeta { object, ..batch.meta };
+    restored.commit(Command::ReviseAlertBatch { position: batch.position, replaces, meta }).await;
+    assert_eq!(restored.catalog.ledger().orphans(ObjectKind::Alerts, &[replaces]).await.unwrap(), [replaces]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -890,4 +897,77 @@ async fn backups_name_a_deleted_authority_and_keep_the_last_one_that_has_it() {
 
     index.bucket.put(AUTHORITY).await;
     assert!(index.back_up(&backup).await.missing.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_all_segments_names_those_that_await_their_rebuild() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    let lost = index.publish(0..1, false).await.key(ObjectKind::Segment);
+    index.back_up(&backup).await;
+    let restored = backup.restore().await;
+    assert_eq!(restored.back_up(&Bucket::new()).await.missing, [].into());
+    let all = Options { segments: Some(Segments::All), keep: None };
+    assert_eq!(restored.try_back_up(&Bucket::new(), all).await.unwrap().missing, [lost].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_trace_is_named_and_costs_only_itself() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    let lasting = BTreeSet::from(["rule-texts/1", "traces/1"].map(String::from));
+    for key in &lasting {
+        index.bucket.put(key).await;
+    }
+    index.back_up(&backup).await;
+    for key in &lasting {
+        index.bucket.delete(key).await;
+    }
+    for _ in 0..3 {
+        assert_eq!(index.back_up(&backup).await.missing, lasting);
+    }
+    assert!(backup.restore().await.bucket.keys("").await.is_superset(&lasting));
+
+    for key in backup.keys("other").await {
+        backup.delete(&key).await;
+    }
+    assert_eq!(backup.begin_restore().await.1.finish().await.unwrap(), lasting);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_has_become_a_trial_backs_up_only_to_a_place_of_its_own() {
+    let (index, originals, own) = (Index::new(restless()).await, Bucket::new(), Bucket::new());
+    index.back_up(&originals).await;
+    // A copy by other tools has the same past.
+    let registers = vec![RegisterUpdate::set(spoor_catalog::Snapshot::TRIAL, None, "")];
+    index.commit(Command::Transact { registers, alerts: Vec::new() }).await;
+    assert!(matches!(index.try_back_up(&originals, Options::default()).await, Err(Error::Refused(_))));
+    for number in 1..=2 {
+        assert_eq!(index.back_up(&own).await.number, number);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn at_the_root_of_a_bucket_only_the_indexs_own_folders_are_backed_up() {
+    let (bucket, backup) = (Bucket::new(), Bucket::new());
+    let index = Index::start(bucket.clone(), bucket.store(), restless()).await;
+    let (name, url, settings) = ("_audit".into(), "s3://shared/audit".into(), Default::default());
+    index.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await;
+    let own = BTreeSet::from(["cluster/authority.json", "rule-texts/1", "traces/1"].map(String::from));
+    for key in own.iter().map(String::as_str).chain(["former-logs/a.log", "b.log"]) {
+        bucket.put(key).await;
+    }
+    index.back_up(&backup).await;
+    let mut keys = backup.restore().await.bucket.keys("").await;
+    keys.retain(|key| !key.starts_with("catalog/"));
+    assert_eq!(keys, own);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_way_to_a_backup_does_not_stay_in_the_restored_catalog() {
+    let (index, backup, bucket) = (Index::new(restless()).await, Bucket::new(), Bucket::new());
+    index.back_up(&backup).await;
+    let mut plan = backup.plan(&bucket).await;
+    plan.restored.access.external_id = Some("secret".into());
+    plan.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
+    let restored = Index::start(bucket.clone(), bucket.store(), restless()).await;
+    assert_eq!(spoor_backup::Restored::of(&restored.catalog.latest()).unwrap().access.external_id, None);
 }

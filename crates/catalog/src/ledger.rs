@@ -296,7 +296,13 @@ impl Ledger {
     ) -> Result<Vec<ObjectId>, CatalogError> {
         let snapshot = self.snapshot();
         let mut orphans = candidates.to_vec();
-        orphans.retain(|object| object.born < snapshot.upload_fence() && !snapshot.spares(*object));
+        orphans.retain(|object| object.born < snapshot.upload_fence());
+        // A restore spares what it does not know. A batch that was rewritten is known, and may hold erased lines.
+        let mut rewritten = BTreeSet::new();
+        if kind == ObjectKind::Alerts && orphans.iter().any(|object| snapshot.spares(*object)) {
+            rewritten.extend(self.batches_rewritten_after(0).await?.into_iter().map(|it| it.old));
+        }
+        orphans.retain(|object| !snapshot.spares(*object) || rewritten.contains(object));
         let mut named: BTreeSet<ObjectId> = match kind {
             ObjectKind::Segment | ObjectKind::Blob => snapshot.live_objects(kind),
             ObjectKind::Alerts => {
