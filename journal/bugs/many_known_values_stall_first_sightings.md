@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: alerts/src/first_seen/history.rs:15,88 gives each 128 combinations a search of their own, newest first, so each reads all the unjudged lines again; judge.rs:143 records nothing until the last has ended.
 
-**It stands.** No fix has been tried.
+**Fix.** A round begins with at most eight searches, which grow with its candidates. A full round of 16,384 values thus reads the lines 8 times, and not 128.
 
-**Test.** `known_issue_many_known_values_stall_first_sightings`, which is expected to fail.
+**Test.** `thousands_of_values_take_few_searches` in `alerts/tests/alerts/first_seen.rs`.

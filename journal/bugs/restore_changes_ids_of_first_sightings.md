@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: alerts/src/batch/writer.rs:141-142 mixes the file's generation into a dated sighting's ID, and a restored index has missed the overwrites since the backup.
 
-**It stands.** No fix has been tried.
+**Fix.** The generation has left the ID. It was there because an equal line can be first again, so first sightings are now [numbered](../stable-alert-ids.md) as other alerts of dated lines are. The cost is one row of the ledger for each batch of them.
 
-**Test.** `known_issue_restore_changes_ids_of_first_sightings`, which is expected to fail.
+**Test.** `a_dated_sightings_id_is_the_same_in_any_generation_of_its_file_and_is_never_given_twice` in `alerts/tests/alerts/first_seen.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: alerts/src/hunting/recording.rs:220 and batch/writer.rs:139: an undated line's ID follows from its place alone, and is not numbered.
 
-**It stands.** No fix has been tried.
+**Fix.** The ID of a flood whose line states no time also has its number of lines, as that of a flood with no readable line has.
 
-**Test.** `known_issue_two_flood_alerts_share_an_id`, which is expected to fail.
+**Test.** `two_floods_that_show_one_undated_line_have_their_own_ids` in `cli/tests/end_to_end/watched_lists.rs`.

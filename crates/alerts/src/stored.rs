@@ -233,7 +233,21 @@ impl Backend {
         registers: Vec<RegisterUpdate>,
         alerts: Vec<AlertBatchMeta>,
     ) -> Result<Option<Seq>> {
-        match self.catalog.commit(Command::Transact { registers, alerts }).await {
+        self.transact_with(registers, alerts, None).await
+    }
+
+    /// Commits `also` with them.
+    pub async fn transact_with(
+        &self,
+        registers: Vec<RegisterUpdate>,
+        alerts: Vec<AlertBatchMeta>,
+        also: Option<Command>,
+    ) -> Result<Option<Seq>> {
+        let command = match (Command::Transact { registers, alerts }, also) {
+            (command, None) => command,
+            (command, Some(also)) => Command::Together(vec![command, also]),
+        };
+        match self.catalog.commit(command).await {
             Ok(committed) => Ok(Some(committed.seq)),
             Err(CommitError::Refused(Refusal::RegisterChanged(_) | Refusal::Fenced(_))) => Ok(None),
             Err(error) => Err(error.into()),

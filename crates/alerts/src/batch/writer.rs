@@ -7,11 +7,11 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use spoor_model::{
-    AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, Timestamp,
+    AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, TimeRange, Timestamp,
 };
 use spoor_rules::{
     AlertGroup, CountedAlert, Line, Match, RecordedTally, RecordedWindow, Verdict, alert_id, in_generation,
-    line_id,
+    line_id, nth_id,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -137,9 +137,9 @@ impl BatchWriter {
             origin.map_or((&file.key, generation), |(key, generation)| (key, *generation));
         let id_of_place = || in_generation(alert_id(&subject, source.id, key, record, raw), generation);
         let id = log.map_or_else(id_of_place, |log| line_id(&subject, log, time, raw));
-        // Sightings are not numbered, and an equal line may be first again in a later text of its file.
-        let is_unnumbered = log.is_some() && matches!(counted, Counted::Sighted(_));
-        let id = if is_unnumbered { in_generation(id, generation) } else { id };
+        // A line with no time is not numbered, and may show several floods of one entry.
+        let flood = counted.listing().and_then(|it| it.flood.as_ref()).filter(|_| log.is_none());
+        let id = flood.map_or(id, |(flood, _)| nth_id(id, flood.count + flood.alerted));
         self.files.insert(file.id);
         let label = Label {
             rule: RuleKey::of(&rule.id),
@@ -213,6 +213,13 @@ impl BatchWriter {
         let spoor_model::Alert { id, rule, source, file, record, time, historical, raw } = line;
         let (key, level) = (RuleKey::of(&rule.id), rule.level);
         let label = Label { rule: key, level, source, historical, alerts: true, has_tallies: false };
+        let place = next_place(&mut self.counts, (label, rule.version));
+        // An equal line may be first again, once a later text of its file has replaced it.
+        if !sighting.time_guessed && TimeRange::ALL.contains(time) {
+            let log = xxh3_64(format!("\0first sightings of {}", rule.id).as_bytes());
+            let id_of_place = alert_id(&id.to_string(), source, &file, record, raw.as_bytes());
+            self.dated.push(DatedAlert { log, time, id, id_of_place, place });
+        }
         let counted = Counted::FirstSeen(sighting.into());
         let entry = Entry { id, file, record, time, raw, tallies: Vec::new(), counted };
         self.add(label, &rule, source_name, group, entry);

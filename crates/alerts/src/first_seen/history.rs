@@ -13,6 +13,8 @@ use spoor_rules::{Candidate, FirstSeen, SearchedRow};
 
 /// With two fields each, the search is still a hunt.
 const CANDIDATES_PER_SEARCH: usize = 128;
+/// Each search reads the candidates' own lines again, so more candidates make larger searches instead.
+const SEARCHES_MAX: usize = 8;
 const SEARCHES_AT_ONCE: usize = 4;
 
 pub trait HistorySearcher: Send + Sync + 'static {
@@ -82,8 +84,8 @@ impl HistoryGap {
 impl RuleHistory<'_> {
     /// One answer for each.
     pub async fn seen(&self, candidates: &[&Candidate]) -> Vec<Seen> {
-        let searches =
-            Vec::from_iter(candidates.chunks(CANDIDATES_PER_SEARCH).map(|it| self.settle(it).boxed()));
+        let per_search = candidates.len().div_ceil(SEARCHES_MAX).max(CANDIDATES_PER_SEARCH);
+        let searches = Vec::from_iter(candidates.chunks(per_search).map(|it| self.settle(it).boxed()));
         stream::iter(searches).buffered(SEARCHES_AT_ONCE).concat().await
     }
 
@@ -92,8 +94,10 @@ impl RuleHistory<'_> {
     async fn settle(&self, candidates: &[&Candidate]) -> Vec<Seen> {
         let mut answers = vec![Seen::Never; candidates.len()];
         let is_open = |at: &usize| !self.filters.is_empty() && !candidates[*at].reach.is_empty();
-        let (mut open, mut spare_lines) =
-            (Vec::from_iter((0..candidates.len()).filter(is_open)), CANDIDATES_PER_SEARCH as u64);
+        let (mut open, mut spare_lines) = (
+            Vec::from_iter((0..candidates.len()).filter(is_open)),
+            candidates.len().max(CANDIDATES_PER_SEARCH) as u64,
+        );
         let mut halves = Vec::new();
         while let Some(some) =
             Some(std::mem::take(&mut open)).filter(|it| !it.is_empty()).or_else(|| halves.pop())

@@ -16,7 +16,7 @@ use super::history::{HistorySearcher, RuleHistory, Seen};
 use super::intake::{Intake, end_of, sections};
 use super::known::{Known, KnownTo};
 use crate::RuleBook;
-use crate::batch::{BatchWriter, FirstSighting, RuleKey, SectionRef};
+use crate::batch::{BatchWriter, FirstSighting, Numbering, RuleKey, SectionRef};
 use crate::error::{AlertsError, Result};
 use crate::sighted::{PREFIX, SightingProgress};
 use crate::stored::{Backend, compute, decode, encode};
@@ -196,12 +196,13 @@ impl<'a> Judge<'a> {
         let register = RegisterUpdate::set(self.duty, self.version, encode(&progress));
         let transact = async {
             let (object, mut batches) = (backend.new_object(), Vec::new());
+            let mut numbering = Numbering::new(backend.clone());
             if let Some(batch) = compute(move || alerts.finish(object)).await? {
-                let batch = batch.with_appendix(backend).await?;
+                let batch = numbering.number(batch).await?;
                 backend.upload(ObjectKind::Alerts, object, batch.bytes).await?;
                 batches.push(batch.meta);
             }
-            backend.transact(vec![register], batches).await
+            backend.transact_with(vec![register], batches, numbering.command()).await
         };
         let Some(version) = backend.catalog.attend(self.duty, transact).await? else { return Ok(false) };
         (self.version, self.stored, self.progress) = (Some(version), progress.clone(), progress);

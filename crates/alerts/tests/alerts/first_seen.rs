@@ -211,3 +211,48 @@ async fn a_value_that_is_too_costly_to_look_for_leaves_no_other_in_doubt() {
     seconds(10.0).await;
     assert_eq!(sightings(&node).await, ["costly 12?", "new 14"]);
 }
+
+/// A restored index has missed overwrites, and so counts a file's generations otherwise.
+#[tokio::test(start_paused = true)]
+async fn a_dated_sightings_id_is_the_same_in_any_generation_of_its_file_and_is_never_given_twice() {
+    let line = json!({ "time": Timestamp::from_seconds(START), "user": "ann" }).to_string() + "\n";
+    let mut firsts = Vec::new();
+    for generation in [0, 2] {
+        // The index finds nothing, as if each text had replaced the one before.
+        let (cluster, index) = (Cluster::new(1), Index::default());
+        let node = cluster.start("a").await;
+        node.add_rules([RULE.to_owned()]).await;
+        node.alerts.start_first_seen(Arc::new(index));
+        node.land_generation("logs", (crate::fixture::DATED_LOG, generation), &line, false).await;
+        seconds(10.0).await;
+        // Another meaning has the rule forget what it knows.
+        node.add_rules([RULE.replace("'*'", "user=*")]).await;
+        node.land_generation(
+            "logs",
+            (crate::fixture::DATED_LOG, generation + 1),
+            &format!("{line}{line}"),
+            false,
+        )
+        .await;
+        seconds(10.0).await;
+        let ids = Vec::from_iter(node.list(AlertFilter::default()).await.into_iter().map(|it| it.id));
+        assert!(ids.len() == 2 && ids[0] != ids[1], "{ids:?}");
+        firsts.push(ids);
+    }
+    assert_eq!(firsts[0], firsts[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_values_take_few_searches() {
+    let (cluster, index) = (Cluster::new(1), Index::default());
+    let node = cluster.start("a").await;
+    let names = Vec::from_iter((0..8_000).map(|number| format!("u{number}")));
+    let at = |second| Vec::from_iter(names.iter().map(|name| (name.as_str(), second)));
+    index.land(&node, "before", &at(0)).await;
+    node.add_rules([RULE.to_owned()]).await;
+    index.land(&node, "known", &[at(1), vec![("new", 2)]].concat()).await;
+    node.alerts.start_first_seen(Arc::new(index.clone()));
+    seconds(10.0).await;
+    assert_eq!(sightings(&node).await, ["new 2"]);
+    assert!(*index.searches.lock() <= 16, "{}", index.searches.lock());
+}

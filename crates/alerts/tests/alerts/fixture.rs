@@ -30,6 +30,9 @@ use spoor_store::testing::{Faults, FaultyStore};
 use spoor_store::{Store, object_path, put_immutable};
 use tokio::time::Instant;
 
+/// Its lines get the IDs of those that state their times.
+pub const DATED_LOG: &str = "export";
+
 /// Follows tokio's clock, which most tests pause.
 pub struct TestClock {
     started: Instant,
@@ -303,7 +306,8 @@ impl Node {
                     time = time.hull(TimeRange::at(record.time()));
                     let line = MatchedLine {
                         origin: None,
-                        log: None,
+                        // Other alerts of a dated line would have to be numbered here.
+                        log: (key == DATED_LOG).then_some(key),
                         source,
                         file: &file,
                         generation,

@@ -66,6 +66,19 @@ async fn a_flood_of_old_lines_is_one_alert_with_their_count_and_live_ones_are_no
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_floods_that_show_one_undated_line_have_their_own_ids() {
+    let user = User::new().await;
+    let earlier = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(72);
+    user.land("old.log", format!("{earlier} query for evil.example.com\n")).await;
+    user.land("new.log", "query for evil.example.com\n".repeat(1_500)).await;
+    for retro in ["--retro=1d", "--retro=9d"] {
+        user.add_list("feed.txt", "evil.example.com\n", &["--watch", "--wait", retro]).await;
+    }
+    let alerts = user.alerts("list/feed", 2).await;
+    assert_ne!(alerts[0]["id"], alerts[1]["id"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_flood_whose_newest_file_is_deleted_alerts_on_another_line() {
     let user = User::new().await;
     for (key, year) in [("old.json.gz", "2025"), ("new.json.gz", "2026")] {
