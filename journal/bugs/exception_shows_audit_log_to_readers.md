@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/rule_scope.rs:9-12,21 hide exceptions only from limited tokens.
 
-**It stands.** No fix has been tried.
+**Fix.** Below an admin, an exception is hidden if its rule reads a source that the caller may not, or if it does not run and so has no known sources. It shows again if an admin edits its rule to read other sources.
 
-**Test.** `known_issue_exception_shows_audit_log_to_readers`, which is expected to fail.
+**Test.** `only_an_administrator_sees_an_exception_that_was_made_from_the_audit_log` in `cli/tests/operation/audit.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/access/id_token.rs:18-26.
 
-**It stands.** No fix has been tried.
+**Fix.** Only Google's issuer may lack its scheme, and `iat` is required.
 
-**Test.** `known_issue_id_token_of_other_issuer_spelling_gives_session`, which is expected to fail.
+**Test.** "an ID token with a wrong issuer, audience, signature, expiry or nonce is refused" in `node/page/test/sign-on.test.js`. It had demanded that any provider may leave out the scheme.

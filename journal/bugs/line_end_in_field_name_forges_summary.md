@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: cli/src/output/mod.rs:30-41 splits a message into lines before it escapes; the same for file names in errors.
 
-**It stands.** No fix has been tried.
+**Fix.** Each message about an answer, such as a hint, a warning or a gap, is one line, and a line end in it is shown as an escape.
 
-**Test.** `known_issue_line_end_in_field_name_forges_summary`, which is expected to fail.
+**Test.** `a_line_end_in_a_key_that_a_hint_names_starts_no_line` in `cli/tests/end_to_end/hints.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: store/src/s3/secret.rs:38: the library's error quotes the variable's value, and becomes the source's status and a log line.
 
-**It stands.** No fix has been tried.
+**Fix.** A variable that should name a file is checked before the library sees it, and the error names only the variable. `AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE` had the same mistake.
 
-**Test.** `known_issue_misplaced_google_key_is_shown_to_readers`, which is expected to fail.
+**Test.** `a_key_in_place_of_its_path_is_not_quoted` in `store/src/google.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/backups.rs:142 races the backup only against draining; a proviso guards catalog commits, and a backup writes outside the catalog.
 
-**It stands.** No fix has been tried.
+**Fix.** A backup ends when its caller's rights do. The next one goes on from there.
 
-**Test.** `known_issue_revoked_admins_backup_goes_on`, which is expected to fail.
+**Test.** `a_backup_is_broken_off_by_the_revocation` in `cli/tests/operation/revocation.rs`.

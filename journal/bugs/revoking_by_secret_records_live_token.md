@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/tokens.rs:108 records the name unchecked, and the refusal quotes it; so does destinations.rs:43 with a URL.
 
-**It stands.** No fix has been tried.
+**Fix.** What is no token's name is refused before anything is recorded, and is not quoted. A destination's name is checked first too.
 
-**Test.** `known_issue_revoking_by_secret_records_live_token`, which is expected to fail.
+**Test.** `a_secret_that_is_given_in_place_of_a_name_is_not_recorded` in `cli/tests/operation/audit.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/rule_scope.rs:26 under_drafts keeps the exceptions that `visible` hides.
 
-**It stands.** No fix has been tried.
+**Fix.** A test or a backtest of drafts runs under just the rules that the caller can list. One function decides both.
 
-**Test.** `known_issue_rule_test_tells_hidden_exception`, which is expected to fail.
+**Test.** `an_exception_shows_a_limited_token_nothing_of_another_sources_line` in `cli/tests/operation/triage.rs`.

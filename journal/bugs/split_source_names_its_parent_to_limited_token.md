@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/sources.rs:66 gives the settings whole, with `split_from` and `exclude`.
 
-**It stands.** No fix has been tried.
+**Fix.** A limited token is given no `exclude`, and `split_from` only if it may read that source.
 
-**Test.** `known_issue_split_source_names_its_parent_to_limited_token`, which is expected to fail.
+**Test.** `a_limited_token_is_not_told_what_its_source_leaves_out` in `cli/tests/operation/access.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: alerts/src/stand_in.rs:64 gives Counted::Nothing, so node/src/api/alerts.rs:231 may_see judges by the line's source alone.
 
-**It stands.** No fix has been tried.
+**Fix.** A stand-in does not know which sources its alert was made from, so its rule decides. One of a counting, scheduled or first-sighting rule is shown only to a caller who may read all that the rule can.
 
-**Test.** `known_issue_stand_in_shows_hidden_alert_to_limited_token`, which is expected to fail.
+**Test.** `a_limited_token_sees_a_stand_in_only_if_it_could_see_the_lost_alert` in `cli/tests/operation/access.rs`.

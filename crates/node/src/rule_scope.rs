@@ -3,32 +3,55 @@
 use std::collections::BTreeSet;
 
 use spoor_alerts::{AlertsError, RuleBook};
-use spoor_rules::{EXCEPTION_PREFIX, Rule, RuleSet};
+use spoor_model::RuleInfo;
+use spoor_rules::{EXCEPTION_PREFIX, Rule, RuleKind, RuleSet};
 
 use crate::access::{AUDIT_SOURCE, Caller, Role};
 use crate::error::ApiError;
 use crate::state::Node;
 
 pub(crate) fn visible<'a>(rules: &'a RuleSet, caller: &Caller, id: &str) -> Option<&'a Rule> {
-    let may_read = |source: &str| caller.sources.is_none() || caller.may_read(source);
-    // It has values of a line of any source.
+    // It has values of a line of any source that its rule reads.
     let is_exception = caller.sources.is_some() && id.starts_with(EXCEPTION_PREFIX);
-    rules.get(id).filter(|rule| !is_exception && !rules.names_other_source(rule, &may_read))
+    let reads_other = |rule| rules.names_other_source(rule, &|source| caller.may_read(source));
+    rules.get(id).filter(|rule| !may_be_hidden(caller, id) || !is_exception && !reads_other(rule))
+}
+
+/// An unlimited token sees the rules on the audit log, but not the values that an exception took from it.
+fn may_be_hidden(caller: &Caller, id: &str) -> bool {
+    caller.sources.is_some() || caller.role != Role::Admin && id.starts_with(EXCEPTION_PREFIX)
 }
 
 /// A rule that does not run has no known sources, so it is hidden too.
 pub(crate) fn is_hidden(rules: &RuleSet, caller: &Caller, id: &str) -> bool {
-    caller.sources.is_some() && visible(rules, caller, id).is_none()
+    may_be_hidden(caller, id) && visible(rules, caller, id).is_none()
 }
 
 /// So is an earlier version: which sources it reached through other rules is no longer known.
 pub(crate) fn hides_version(rules: &RuleSet, caller: &Caller, id: &str, version: u32) -> bool {
-    caller.sources.is_some() && visible(rules, caller, id).is_none_or(|rule| rule.info().version != version)
+    is_hidden(rules, caller, id)
+        || caller.sources.is_some() && rules.get(id).is_none_or(|rule| rule.info().version != version)
 }
 
-/// The rules that the caller's drafts may name or replace.
+/// The rules that the caller's drafts may name or replace, and that bear on their tests.
 pub(crate) fn under_drafts(rules: RuleSet, caller: &Caller) -> RuleSet {
-    if caller.sources.is_some() { rules.limited_to(|source| caller.may_read(source)) } else { rules }
+    let is_shown = |rule: &&Rule| !is_hidden(&rules, caller, &rule.info().id);
+    match rules.rules().iter().all(|rule| is_shown(&rule)) {
+        true => rules,
+        false => RuleSet::compile(rules.rules().iter().filter(is_shown).cloned()),
+    }
+}
+
+/// The stand-in for a lost alert does not say which sources that was made from, so its rule must show it.
+pub(crate) fn may_see_stand_in(rules: &RuleSet, caller: &Caller, id: &str) -> bool {
+    let Some(rule) = rules.get(id) else {
+        return caller.sources.is_none() || id.starts_with(RuleInfo::OF_A_LIST);
+    };
+    let is_of_one_line = rule.kind() != RuleKind::Counting && !rule.searches();
+    let is_confined = rules.bases_of(rule).into_iter().all(|base| !base.sources().is_empty());
+    is_of_one_line
+        || (caller.sources.is_none() || is_confined || !rule.sources().is_empty())
+            && !rules.names_other_source(rule, &|source| caller.may_read(source))
 }
 
 /// A rule on the audit log sends its lines on and counts them, and one that is changed stops watching it. So these

@@ -39,10 +39,6 @@ impl RuleSet {
         rules.chain([rule]).flat_map(Rule::sources).any(|source| !may_read(source))
     }
 
-    pub fn limited_to(&self, may_read: impl Fn(&str) -> bool) -> Self {
-        Self::compile(self.rules().iter().filter(|rule| !self.names_other_source(rule, &may_read)).cloned())
-    }
-
     /// The rules that match records on behalf of this one; itself, if it does so.
     pub fn bases_of(&self, rule: &Rule) -> Vec<&Rule> {
         let bases = self.position(rule).map(|index| self.base_rules(index)).unwrap_or_default();

@@ -90,6 +90,11 @@ impl Cloud {
 fn tokens(identity: Identity) -> object_store::Result<GcpCredentialProvider> {
     let mut builder = GoogleCloudStorageBuilder::new().with_bucket_name("unused");
     if let Identity::Key(variable, value) = identity {
+        // The library's error would quote the value, which may be the key itself by mistake.
+        if let Some(error) = (variable != KEYS[0]).then(|| std::fs::metadata(value).err()).flatten() {
+            let source = format!("{variable} must be the path of a file: {error}").into();
+            return Err(object_store::Error::Generic { store: "GCS", source });
+        }
         builder = builder.with_config(variable.to_ascii_lowercase().parse()?, value);
     }
     Ok(builder.with_retry(no_retries()).with_http_connector(TokenConnector).build()?.credentials().clone())
@@ -114,5 +119,13 @@ pub(crate) fn advice(code: &str) -> Option<&'static str> {
         "AccessDenied" => Some("The node needs the role Storage Object Viewer on the bucket"),
         "NoSuchBucket" => Some("Check the bucket's name"),
         _ => None,
+    }
+}
+
+#[test]
+fn a_key_in_place_of_its_path_is_not_quoted() {
+    for variable in &KEYS[1..] {
+        let error = tokens(Identity::Key(variable, r#"{"private_key":"hunter2"}"#)).unwrap_err().to_string();
+        assert!(error.contains(variable) && !error.contains("hunter2"), "{error}");
     }
 }

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use spoor_model::Timestamp;
 use spoor_search::{Cost, Event, GapCode, Summary};
 
-use super::{Format, Printer, ProgressLine, bytes, duration, note, scan_cost};
+use super::{Format, Printer, ProgressLine, bytes, duration, note_line, scan_cost};
 use crate::json_lines::Lines;
 
 pub const EXIT_NO_MATCH: u8 = 1;
@@ -58,7 +58,7 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
         match event {
             Event::Error { error } => bail!(error),
             Event::Scan(cost) => {
-                note(&format!("The index cannot narrow this query: it scans {}.", scan_cost(&cost)))
+                note_line(&format!("The index cannot narrow this query: it scans {}.", scan_cost(&cost)))
             }
             Event::Progress(now) => {
                 printer.flush()?;
@@ -83,13 +83,13 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
                         if gone_lines == 1 { ("is", "its file") } else { ("are", "their files") };
                     let which =
                         if format == Format::Table { "" } else { "; --output table or jsonl says which" };
-                    note(&format!("  gone: {gone_lines} of these {are} no longer in {their}{which}"));
+                    note_line(&format!("  gone: {gone_lines} of these {are} no longer in {their}{which}"));
                 }
                 if let Some(cost) = skipped_cost {
                     // With room for what lands meanwhile.
                     let gigabytes = (cost.log_bytes as f64 * 1.1e-9) as u64 + 1;
-                    note(&format!("  What was not searched needs one scan of {}.", scan_cost(&cost)));
-                    note(&format!(
+                    note_line(&format!("  What was not searched needs one scan of {}.", scan_cost(&cost)));
+                    note_line(&format!(
                         "  To run it, sweep again with --max-scan {gigabytes}GB, or narrow the time range."
                     ));
                 }
@@ -97,14 +97,15 @@ pub async fn show_answer(mut events: Lines, query: &str, format: Format, stats: 
             }
             _ if format == Format::Jsonl => printer.json(&event)?,
             Event::Rejected(item) if !item.columns.is_empty() => {
-                note(&format!("not searched: {}\n  {}", item.text, item.reason))
+                note_line(&format!("not searched: {}", item.text));
+                note_line(&format!("  {}", item.reason))
             }
             Event::Rejected(item) => {
-                note(&format!("not searched: line {}, `{}`: {}", item.line, item.text, item.reason))
+                note_line(&format!("not searched: line {}, `{}`: {}", item.line, item.text, item.reason))
             }
             Event::Skipped { indicator, reason, cost, .. } => {
                 skipped_cost = Some(cost);
-                note(&format!("not searched: `{indicator}`: {reason}"));
+                note_line(&format!("not searched: `{indicator}`: {reason}"));
                 sweep_rows.push(json!({ "indicator": indicator, "count": "not searched" }));
             }
             Event::Line(_) => gone_lines += u64::from(print_line(&mut printer, json)?),
@@ -176,7 +177,7 @@ fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {
     let (took, lag) =
         (duration(summary.stats.elapsed_seconds), super::lag(summary.lag_seconds, summary.late_lag_seconds));
     let plural = if summary.lines == 1 { "" } else { "s" };
-    note(&format!("{} result{plural} in {took}, {state}; indexing lag {lag}", summary.lines));
+    note_line(&format!("{} result{plural} in {took}, {state}; indexing lag {lag}", summary.lines));
     let bound = |time: Timestamp| match time {
         Timestamp::MIN => "the start".to_owned(),
         Timestamp::MAX => "the end".to_owned(),
@@ -184,7 +185,7 @@ fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {
     };
     let gaps: Vec<_> = missing.iter().filter(|gap| gap.code != GapCode::Skipped).collect();
     for gap in gaps.iter().take(UNCOVERED_SHOWN_MAX) {
-        note(&format!(
+        note_line(&format!(
             "  not covered: {} from {} to {}: {}",
             gap.source,
             bound(gap.from),
@@ -193,33 +194,35 @@ fn conclude(summary: &Summary, stats: bool, nothing_counted: bool) -> ExitCode {
         ));
     }
     if gaps.len() > UNCOVERED_SHOWN_MAX {
-        note(&format!("  and {} more; --output jsonl lists them all", gaps.len() - UNCOVERED_SHOWN_MAX));
+        note_line(&format!("  and {} more; --output jsonl lists them all", gaps.len() - UNCOVERED_SHOWN_MAX));
     }
     let has = |code| missing.iter().any(|gap| gap.code == code);
     if has(GapCode::FilesFailed) || has(GapCode::FileDeleted) {
-        note(
+        note_line(
             "  `spoor files --state failed`, `cut` or `gone` lists such files; `spoor source dismiss` accepts a file's loss",
         );
     }
     if has(GapCode::Undecoded) {
-        note("  `spoor files --state undecoded` lists such files; `spoor source dismiss` accepts them");
+        note_line("  `spoor files --state undecoded` lists such files; `spoor source dismiss` accepts them");
     }
-    summary.warnings.iter().for_each(|warning| note(&format!("  warning: {warning}")));
-    summary.hints.iter().for_each(|hint| note(&format!("  hint: {hint}")));
+    summary.warnings.iter().for_each(|warning| note_line(&format!("  warning: {warning}")));
+    summary.hints.iter().for_each(|hint| note_line(&format!("  hint: {hint}")));
     if has(GapCode::ScanLimit) {
-        note("  `--max-scan SIZE` raises the limit; `spoor explain` shows the most that the query can read");
+        note_line(
+            "  `--max-scan SIZE` raises the limit; `spoor explain` shows the most that the query can read",
+        );
     }
     if let Some(cursor) = &summary.cursor {
-        note(&format!("  next page: --cursor {cursor}"));
+        note_line(&format!("  next page: --cursor {cursor}"));
     }
     if summary.stats.cold_bytes > 0 {
-        note(&format!(
+        note_line(&format!(
             "It read {} from storage classes that charge for retrieval.",
             bytes(summary.stats.cold_bytes)
         ));
     }
     if stats {
-        note(&json!(summary.stats).to_string());
+        note_line(&json!(summary.stats).to_string());
     }
     if !missing.is_empty() {
         EXIT_PARTIAL.into()

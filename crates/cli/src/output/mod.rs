@@ -35,6 +35,11 @@ pub fn note(message: &str) {
     }
 }
 
+/// For a message that may quote a log. A line end in that would pass for the start of another message.
+pub fn note_line(message: &str) {
+    note(&inert(message));
+}
+
 /// Writes a result of any number of lines to standard output.
 pub fn say(message: &str) -> std::io::Result<()> {
     let mut stdout = std::io::stdout().lock();

@@ -204,3 +204,11 @@ async fn a_folder_is_found_and_a_term_that_is_simply_absent_gets_no_hint() {
         assert_eq!(hints(&user, &[query]).await, "", "{query}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_end_in_a_key_that_a_hint_names_starts_no_line() {
+    let user = User::new().await;
+    user.land("a.json", "{\"x\\nforged\\n\":\"mallory\"}\n").await;
+    let said = user.run(&["search", "user=mallory"]).await.err;
+    assert!(said.contains("forged") && !said.lines().any(|it| it == "forged"), "{said}");
+}

@@ -482,3 +482,39 @@ async fn rights_that_fit_no_source_give_no_all_clear() {
     let unmet = json!({ "query": "10.1.2.3", "sources": ["payroll", "wbe*"] });
     assert_eq!(request(server, Some(&admin), "POST /api/v1/search", unmet).await.0, 404);
 }
+
+#[tokio::test]
+async fn a_limited_token_is_not_told_what_its_source_leaves_out() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin, limited) = with_a_limited_token(scratch.path()).await;
+    cluster.run(&["source", "set", "web", "--exclude=cardvault/**", "--token", &admin]).await.unwrap();
+    for (token, is_told) in [(admin, true), (limited, false)] {
+        let (_, text) =
+            request(cluster.client(0).url(), Some(&token), "GET /api/v1/sources", Value::Null).await;
+        assert_eq!(text.contains("cardvault"), is_told, "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limited_token_sees_a_stand_in_only_if_it_could_see_the_lost_alert() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    add_log(&cluster, "web", "user=ann\n").await;
+    add_log(&cluster, "payroll", "user=ann\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    add_rules(&cluster, "id: plain\nquery: mallory\n---\nid: new\nfirst_seen: [user]\nquery: user=*\n").await;
+    std::fs::write(scratch.path().join("web/b.json"), "{\"user\":\"mallory\"}\n").unwrap();
+    let both = async || Ok((cluster.client(0).get("alerts").await?.len() == 2).then_some(()));
+    spoor_lab::harness::wait_for("the alerts", std::time::Duration::from_secs(120), both).await.unwrap();
+    cluster.nodes[0].process.terminate().await.unwrap();
+    std::fs::remove_dir_all(scratch.path().join("index/alerts")).unwrap();
+    cluster.nodes[0] = spoor_lab::harness::Node::start(&cluster.setup).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let limited = create_token(&cluster, &["desk", "--source=web", "--token", &admin]).await;
+    for (token, sees_it) in [(admin, true), (limited, false)] {
+        let alerts =
+            cluster.client(0).clone().with_token(Some(token)).get("alerts?no_wait=true").await.unwrap();
+        let has = |rule| alerts.iter().any(|it| it["rule"] == rule && it["unreadable"] == true);
+        assert_eq!((has("plain"), has("new")), (true, sees_it), "{alerts:?}");
+    }
+}

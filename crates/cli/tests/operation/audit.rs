@@ -458,3 +458,37 @@ async fn once_writes_have_failed_for_long_hunts_are_refused_without_waiting_as_l
     let answered = || async { Ok(cluster.client(0).search("ann").await.ok()) };
     assert_eq!(wait_for("an answer", PATIENCE, answered).await.unwrap().complete_lines().unwrap().len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_an_administrator_sees_an_exception_that_was_made_from_the_audit_log() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    crate::add_rules(&cluster, "id: hunts\nsources: [_audit]\nquery: action=search details.query:employee")
+        .await;
+    add_log(&cluster, "web", "fine\n").await;
+    cluster.client(0).search("employee=tomas").await.unwrap();
+    cluster.run(&["status", "--wait"]).await.unwrap();
+    let alert = cluster.client(0).get("alerts").await.unwrap().remove(0);
+    let except = ["alerts", "except", alert["id"].as_str().unwrap(), "--field=details.query", "--expires=2d"];
+    cluster.run(&except).await.unwrap();
+    let id = cluster.client(0).get("rules").await.unwrap()[0]["id"].as_str().unwrap().to_owned();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let reader = create_token(&cluster, &["tomas", "--token", &admin]).await;
+    for (token, sees_it) in [(admin, true), (reader, false)] {
+        let client = cluster.client(0).clone().with_token(Some(token));
+        assert_eq!(client.get("rules").await.unwrap().len(), 1 + usize::from(sees_it));
+        assert_eq!(client.get(&format!("rules/{id}")).await.is_ok(), sees_it);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_secret_that_is_given_in_place_of_a_name_is_not_recorded() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (cluster, admin) = start(&scratch).await;
+    for command in
+        [["token", "revoke", "hunter2"], ["destination", "remove", "https://hooks.example/hunter2"]]
+    {
+        assert!(cluster.run(&[&command[..], &["--token", &admin]].concat()).await.is_err());
+    }
+    assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
+}

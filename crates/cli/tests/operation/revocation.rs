@@ -159,3 +159,29 @@ async fn a_token_expires_on_every_node_and_gives_up_its_name() {
     create_token(&cluster, &["ci", "--token", &admin]).await;
     assert!(cluster.run(&["token", "create", "never", "--expires=0s", "--token", &admin]).await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_is_broken_off_by_the_revocation() {
+    let scratch = tempfile::tempdir().unwrap();
+    let store = Server::start(Args::local(scratch.path().join("store"))).await.unwrap();
+    let setup = Setup { s3_endpoint: Some(store.endpoint()), ..setup(scratch.path()) };
+    let cluster = Cluster::start(setup, 1).await.unwrap();
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let stolen = create_token(&cluster, &["stolen", "--role=admin", "--token", &admin]).await;
+    let only = Some("elsewhere/copy/catalog".into());
+    let hang = Faults { latency: Latency::FixedMs(3_600_000), only, ..Faults::default() };
+    store.admin().set_faults(&hang).await.unwrap();
+    let url = format!("{}/api/v1/backups", cluster.client(0).url());
+    let start = http().tls_certs_only([]).build().unwrap().post(url).bearer_auth(&stolen);
+    let _begun = start
+        .json(&json!({ "url": "s3://elsewhere/copy" }))
+        .send()
+        .await
+        .unwrap()
+        .error_for_status()
+        .unwrap();
+    cluster.run(&["token", "revoke", "stolen", "--token", &admin]).await.unwrap();
+    // A node makes one backup at a time.
+    let next = async || Ok(cluster.run(&["backup", "s3://ours/copy", "--token", &admin]).await.ok());
+    spoor_lab::harness::wait_for("the next backup", Duration::from_secs(30), next).await.unwrap();
+}

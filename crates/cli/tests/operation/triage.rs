@@ -137,6 +137,13 @@ async fn an_exception_shows_a_limited_token_nothing_of_another_sources_line() {
             assert_eq!(text.contains(secret), sees_it, "{text}");
         }
     }
+    let author = create_token(&cluster, &["al", "--role=author", "--source=web", "--token", &admin]).await;
+    let sample = r#"{"action":"wire","user":"hidden.person"}"#;
+    for (token, matches) in [(&admin, false), (&author, true)] {
+        let test = serde_json::json!({ "text": "id: wire\nquery: wire", "sample": sample });
+        let (_, text) = request(cluster.client(0).url(), Some(token), "POST /api/v1/rule-tests", test).await;
+        assert_eq!(text.contains("hidden.person"), matches, "{text}");
+    }
 }
 
 #[tokio::test]

@@ -149,6 +149,8 @@ test("an ID token with a wrong issuer, audience, signature, expiry or nonce is r
     [{ claims: { exp: Math.floor(Date.now() / 1000) - 60 } }, /refused.*expired/i],
     [{ claims: { nbf: Math.floor(Date.now() / 1000) + 3600 } }, /refused.*not valid yet/i],
     [{ claims: { iss: [provider.issuer, "another"] } }, /refused.*issuer/i],
+    [{ claims: { iss: new URL(provider.issuer).host } }, /refused.*issuer/i],
+    [{ claims: { iat: null } }, /refused.*no `?iat/i],
     [{ claims: { sub: "" } }, /refused.*no `?sub/i],
     [{ claims: { nonce: "another" } }, /refused.*another sign-on/],
     [{ key: newKey() }, /refused.*signature/i],
@@ -158,10 +160,8 @@ test("an ID token with a wrong issuer, audience, signature, expiry or nonce is r
     await tryToSignOn("ada");
     await isRefused(reason);
   }
-  // Signing again is not what spoils them. Google may leave the scheme out of its name, and a clock may be ahead.
-  provider.spoiling = {
-    claims: { iss: new URL(provider.issuer).host, nbf: Math.floor(Date.now() / 1000) + 30 },
-  };
+  // Signing again is not what spoils them. A clock may be ahead.
+  provider.spoiling = { claims: { nbf: Math.floor(Date.now() / 1000) + 30 } };
   await signOn("ada");
 });
 

@@ -17,11 +17,11 @@ pub(super) fn verify(token: &str, keys: &[Value], settings: &SignOn, nonce: &str
     rules.reject_tokens_expiring_in_less_than = rules.leeway;
     rules.set_required_spec_claims(&["iss", "sub", "aud", "exp"]);
     rules.set_audience(&[&settings.client_id]);
-    // Google may leave out the scheme.
-    rules.set_issuer(&[
-        settings.issuer.as_str(),
-        settings.issuer.split_once("://").map_or("", |(_, rest)| rest),
-    ]);
+    match settings.issuer.as_str() {
+        // Google may leave out the scheme.
+        google @ "https://accounts.google.com" => rules.set_issuer(&[google, "accounts.google.com"]),
+        issuer => rules.set_issuer(&[issuer]),
+    }
     let named = keys.iter().filter(|key| header.kid.as_deref().is_none_or(|id| key["kid"] == id));
     let keys = named.filter_map(|key| DecodingKey::from_jwk(&serde_json::from_value(key.clone()).ok()?).ok());
     // Anyone could sign with a symmetric key that is published.
@@ -37,6 +37,7 @@ pub(super) fn verify(token: &str, keys: &[Value], settings: &SignOn, nonce: &str
         };
         ensure!(claims["iss"].is_string(), "it names a list of issuers");
         ensure!(claims["sub"] != "", "it has no `sub`");
+        ensure!(claims.get("iat").is_some_and(Value::is_number), "it has no `iat`");
         let is_shared = claims["aud"].as_array().is_some_and(|all| all.len() > 1);
         let is_ours = claims.get("azp").map_or(!is_shared, |party| *party == *settings.client_id);
         ensure!(is_ours, "it was given to another of its audiences");

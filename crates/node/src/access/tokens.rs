@@ -244,6 +244,12 @@ impl Tokens {
         sessions::end(&self.catalog, session).await
     }
 
+    /// Even if it is revoked.
+    pub async fn has(&self, name: &str) -> Result<bool, ApiError> {
+        let is_in = |snapshot: &Snapshot| stored(snapshot, name).is_some();
+        Ok(is_in(&self.catalog.latest()) || is_in(&*self.catalog.confirmed().await?))
+    }
+
     pub async fn revoke(&self, name: &str) -> Result<(), ApiError> {
         let (version, token) = stored(&*self.catalog.confirmed().await?, name)
             .ok_or_else(|| ApiError::no_such("token", name))?;

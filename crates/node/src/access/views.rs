@@ -15,6 +15,7 @@ use crate::names::fits;
 /// Each is held against every source.
 pub(crate) const SOURCE_PATTERNS_MAX: usize = 100;
 
+#[derive(Clone)]
 pub(crate) struct Views(Catalog);
 
 fn view(snapshot: &Snapshot, caller: &Caller) -> Arc<Snapshot> {

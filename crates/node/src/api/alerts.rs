@@ -1,6 +1,7 @@
 //! Listing, following and finding alerts.
 
 use std::pin::Pin;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -9,7 +10,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use spoor_alerts::{AlertFilter, History, ListedAlert, Status};
+use spoor_alerts::{AlertFilter, AlertsError, History, ListedAlert, RuleBook, Status};
 use spoor_lists::List;
 use spoor_model::{Level, RuleInfo, Timestamp};
 
@@ -17,9 +18,9 @@ use super::body::{self, Input, Params};
 use super::change::Change;
 use super::status::until_unready;
 use super::{Reply, Shared};
-use crate::access::{Caller, Role};
+use crate::access::{Caller, Role, Views};
 use crate::error::ApiError;
-use crate::rule_scope::is_hidden;
+use crate::rule_scope::{is_hidden, may_see_stand_in};
 use crate::state::Node;
 
 /// The header of a list that is probably not the one that was meant.
@@ -187,7 +188,11 @@ pub(super) async fn matching(
     };
     let (mut memory, caller) = (node.searcher.reserve(&caller.name), caller.clone());
     let alerts = node.alerts.list_within(filter, move |bytes| memory.hold(bytes).is_ok()).await?.err_into();
-    let readable = alerts.try_filter(move |alert| std::future::ready(may_see(&caller, alert)));
+    let viewer = Arc::new(Viewer::new(node, caller));
+    let readable = alerts.try_filter_map(move |alert| {
+        let viewer = viewer.clone();
+        async move { viewer.filter(alert).await }
+    });
     Ok(readable.take(params.limit.map_or(usize::MAX, |limit| limit as usize)).boxed())
 }
 
@@ -209,7 +214,8 @@ async fn find(node: &Node, caller: &Caller, id: &str) -> Reply<Option<ListedAler
     let too_many =
         |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "you are fetching too many alerts at once");
     let _turn = node.lookups.enter(&caller.name).await.map_err(too_many)?;
-    Ok(node.alerts.find(id, rights_of(caller)).await?.filter(|alert| may_see(caller, alert)))
+    let Some(alert) = node.alerts.find(id, rights_of(caller)).await? else { return Ok(None) };
+    Viewer::new(node, caller.clone()).filter(alert).await
 }
 
 /// None if the alert has expired, or is not the caller's to see.
@@ -235,6 +241,32 @@ pub(super) fn shown_to(node: &Node, caller: &Caller, alert: ListedAlert) -> List
     // Destinations' names tell of the rest of the organisation.
     let (delivery, former_delivery) = Default::default();
     ListedAlert { cursor, delivery, former_delivery, unrouted: false, ..alert }
+}
+
+/// Outlives the handler, as a feed of alerts does.
+struct Viewer {
+    caller: Caller,
+    book: RuleBook,
+    catalog: Views,
+}
+
+impl Viewer {
+    fn new(node: &Node, caller: Caller) -> Self {
+        Self { caller, book: node.alerts.rules().clone(), catalog: node.catalog.clone() }
+    }
+
+    async fn filter(&self, alert: ListedAlert) -> Reply<Option<ListedAlert>> {
+        let Self { caller, book, catalog } = self;
+        let mut is_shown = may_see(caller, &alert);
+        if is_shown && alert.unreadable && caller.role != Role::Admin {
+            let rules = match book.as_written(&catalog.latest(caller)).await {
+                Err(AlertsError::RulesLost(_)) => Default::default(),
+                rules => rules?,
+            };
+            is_shown = may_see_stand_in(&rules, caller, &alert.rule);
+        }
+        Ok(is_shown.then_some(alert))
+    }
 }
 
 /// A counting rule's value and times tell of every source that it counted, and a scheduled rule's row of all that it searched.

@@ -139,5 +139,12 @@ async fn run(
             .await?;
     }
     let stopped = || ApiError::unavailable("the node is stopping; the next backup goes on from here");
-    Ok(node.draining.run_until_cancelled(session.run()).await.ok_or_else(stopped)??)
+    tokio::select! {
+        biased;
+        // A proviso guards only commits, and this writes outside the catalog.
+        () = node.tokens.lapse_of(&caller.pass) => {
+            Err(ApiError::new(StatusCode::UNAUTHORIZED, "the rights with which it was begun have ended or changed"))
+        }
+        report = node.draining.run_until_cancelled(session.run()) => Ok(report.ok_or_else(stopped)??),
+    }
 }

@@ -41,6 +41,7 @@ pub(super) async fn remove(
     Path(name): Path<String>,
 ) -> Reply<Json<DestinationStatus>> {
     caller.require(Role::Admin)?;
+    check_name("destination", &name)?;
     let change = Change::record(&node, &caller, "destination.remove", json!({ "name": name })).await?;
     change
         .make(node.alerts.remove_destination(&name), |last| json!({ "backlog": last.backlog }))
@@ -55,6 +56,7 @@ pub(super) async fn replay(
     Params(params): Params<ReplayParams>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
+    check_name("destination", &name)?;
     let details = json!({ "name": name, "rule": params.rule });
     let change = Change::record(&node, &caller, "destination.replay", details).await?;
     let replay = node.alerts.replay(&name, params.rule.as_deref());

@@ -63,7 +63,15 @@ impl Confirmation {
 
 pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
     let snapshot = node.catalog.confirmed(&caller).await?;
-    Ok(body::list(caller.default_sources(&snapshot).map(|state| state.source.clone()).collect()))
+    let shown = |mut source: Source| {
+        // These tell of the sources around it and within it.
+        if caller.sources.is_some() {
+            source.settings.split_from.take_if(|parent| !caller.may_read(parent));
+            source.settings.exclude.clear();
+        }
+        source
+    };
+    Ok(body::list(caller.default_sources(&snapshot).map(|it| shown(Source::clone(&it.source))).collect()))
 }
 
 pub(super) async fn add(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
+use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_catalog::ClusterTime;
@@ -107,6 +108,11 @@ pub(super) async fn revoke(
     Path(name): Path<String>,
 ) -> Reply<Json<Value>> {
     caller.require(Role::Admin)?;
+    // What is no token's name may be its secret, which must reach no log.
+    if !node.tokens.has(&name).await? {
+        let message = "there is no token of that name; `spoor token list` shows each";
+        return Err(ApiError::new(StatusCode::NOT_FOUND, message));
+    }
     let change = Change::record_urgent(&node, &caller, "token.revoke", json!({ "name": name })).await?;
     change.make(node.tokens.revoke(&name), |()| json!({})).await?;
     Ok(Json(json!({ "revoked": name })))

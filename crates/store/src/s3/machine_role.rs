@@ -60,7 +60,7 @@ impl Cloud {
     /// Read each time, since such tokens are replaced while the node runs.
     fn file_named_by(&self, variable: &str) -> Result<Option<String>, Refusal> {
         let Some(file) = self.variable(variable) else { return Ok(None) };
-        let unreadable = |error| Refusal::passing(format!("{variable} names {file}: {error}"));
+        let unreadable = |error| Refusal::passing(format!("{variable} must be the path of a file: {error}"));
         std::fs::read_to_string(file).map(Some).map_err(unreadable)
     }
 
