@@ -11,6 +11,8 @@ The upgrade to 0.5.0 fetched every log, since [six forms had no trace](surveys.m
 | Pieces of a container's line | The words `stdout P` or `stderr P`; or `log`, `stream`, `time` and a stream's name. Nothing in the index tells a line's length, so all of Docker's logs are read |
 | CRLF after a pair | A wrapper, with a backslash or a CR; CloudWatch's envelope with a backslash; or a CR in a block whose records can have several lines. A CR alone would have named every text log from Windows |
 | Azure's envelope | `AdvancedHunting` or `originalEventTimestamp` |
+| A fold that rsyslog wrote in a mail's header | `subject`, `012`, `B` or `Q`, and a usual charset. [It is not exact](bugs/folded_subject_in_syslog_is_not_joined.md) |
+| An IPv6 address after an interface's name | [None](bugs/ipv6_after_interface_name_is_missed.md), so older logs have it only once they are indexed again |
 | A date in an ID | Text or pairs with a time in no usual place |
 | The key of a page's list | A block of JSON that may hold a page and lacks CloudTrail's words. [It is not exact](bugs/key_of_grouped_events_is_lost.md#the-trace) |
 | A long past mention | Such a time, and a line from 14 hours before the file |

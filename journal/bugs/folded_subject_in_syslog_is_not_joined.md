@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: records/src/encodings/mime.rs:63 (decode) skips only real white space and ? between words, and runs in the same layer as the Rsyslog decoder (layers.rs:265,271).
 
-**It stands.** No fix has been tried.
+**Fix.** From the seventh edition on, `#011`, `#012` and `#015` between encoded words are a fold. An upgrade reads again the files that have `subject`, `012`, `B` or `Q`, and a usual charset in one block. A fold in another header, or in a rare charset, is joined only once its file is indexed again.
 
-**Test.** `known_issue_folded_subject_in_syslog_is_not_joined`, which is expected to fail.
+**Test.** `an_address_after_an_interface_and_a_name_across_a_fold_are_found` in `cli/tests/end_to_end/spellings.rs`, and the upgrade in `indexer/tests/indexing/surveys.rs`.

@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of the time: query/src/text/address.rs:251,292 (colon_run, ipv6_in) take the number that ends the name before the colon for the first group.
 
-**It stands.** No fix has been tried.
+**Fix.** From the seventh edition on, a run is also read without its first group if no host's address starts with that group and one does with the next. Reading every run so would double the keys, and find `db8::1` in `2001:db8::1`.
 
-**Test.** `known_issue_ipv6_after_interface_name_is_missed`, which is expected to fail.
+**What stands.** Logs that an earlier release indexed keep their reading until `source reindex`. Neither the index nor the ledger shows such a line. Marking all of Cisco's logs would make their answers partial while a year is read again, and a last pass would fetch every log. SonicWall's `ADDRESS::INTERFACE` is still missed.
+
+**Test.** `addresses_are_found_in_the_company_they_keep` in `query/tests/query/addresses.rs`, and `an_address_after_an_interface_and_a_name_across_a_fold_are_found` in `cli/tests/end_to_end/spellings.rs`.

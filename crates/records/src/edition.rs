@@ -270,7 +270,10 @@ changes! {
         TimesOutOfPlace => [LongBeforeItsFile],
     ]
     Seventh: [
+        // Nothing in the index or the ledger shows these lines, and a last pass would fetch every log for them.
+        AddressesAfterNames => [],
         EventsInAzuresEnvelope => [Words(&[&["AdvancedHunting", "originalEventTimestamp"]])],
+        FoldsInOctal => [Words(&[&["subject"], &["012"], &["B", "Q"], MAIL_CHARSETS])],
         IdsWithSeveralJoiners => [
             Forms(&["time-elsewhere", "text"], Framing::Any),
             Forms(&["time-elsewhere", "key-value"], Framing::Any),
@@ -301,6 +304,20 @@ const BATCHES: [Trace; 3] = [
     Trace::Words(&[&["columns"], &["rows"]]),
 ];
 pub(crate) const OTLP_RECORDS: &[&str] = &["logRecords", "log_records"];
+const MAIL_CHARSETS: &[&str] = &[
+    "utf",
+    "iso",
+    "ascii",
+    "windows-1250",
+    "windows-1251",
+    "windows-1252",
+    "koi8",
+    "gb2312",
+    "gbk",
+    "big5",
+    "shift_jis",
+    "euc",
+];
 const MICROSOFTS_LISTS: &[&str] =
     &["Parameters", "ExtendedProperties", "DeviceProperties", "OperationProperties", "ModifiedProperties"];
 /// A query's response code and its transport, which the index has as one term.

@@ -385,3 +385,20 @@ async fn a_reading_excludes_no_line_and_no_row() {
         assert_eq!(user.cluster.client(0).search(query).await.unwrap().count().unwrap(), count, "{query}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_address_after_an_interface_and_a_name_across_a_fold_are_found() {
+    let user = User::new().await;
+    user.add_rules("id: host\nquery: 2001:db8::7 OR urgent\n").await;
+    let lines = [
+        "%ASA-6-302013: Built for inside_2:2001:db8::7/443",
+        "%ASA-6-302013: Built for dc1:2001:db8:0:0:0:0:0:7/443",
+        "Subject: =?utf-8?Q?urg?=#015#012#011=?utf-8?Q?ent?=",
+    ];
+    user.land("a.log", lines.join("\n") + "\n").await;
+    for (query, count) in [("2001:db8::7", 2), ("2001:db8::/64", 2), ("urgent", 1)] {
+        assert_eq!(user.search(&[query]).await.len(), count, "{query}");
+        assert_eq!(user.json(&["search", &format!("{query} | count")]).await[0]["values"]["count"], count);
+    }
+    user.alerts("host", 3).await;
+}

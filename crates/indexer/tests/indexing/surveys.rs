@@ -84,6 +84,7 @@ fn misread_in_format_6() -> Vec<String> {
         format!("{}\n", json!({ "203.0.113.9": [{ "time": TIME }] })).repeat(2),
         format!("{} {counted}", counted.len()),
         format!("backfill__2026-01-10T00:00:00+00:00 {TIME} INFO up\n"),
+        format!("{TIME} Subject: =?utf-8?Q?evil.c?=#012#011=?utf-8?Q?om?=\n"),
         "purged through 2020-01-01 00:00:00Z by ann\n".into(),
         format!(
             "{}\n",

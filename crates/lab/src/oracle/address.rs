@@ -95,6 +95,17 @@ fn addresses_of_run(run: &str, word_before: bool, word_after: bool) -> Vec<u128>
     }
     let run = run.strip_prefix(':').filter(|rest| !rest.starts_with(':')).unwrap_or(run);
     let run = run.strip_suffix(':').filter(|rest| !rest.ends_with(':')).unwrap_or(run);
+    // A first group that starts no host's address may end an interface's name.
+    let is_hosts = |run: &str| {
+        let group = run.split_once(':').and_then(|(group, _)| u16::from_str_radix(group, 16).ok());
+        group.is_some_and(|it| it >> 13 == 1 || it >> 9 == 0x7e || it >> 6 == 0x3fa)
+    };
+    let after_name =
+        run.split_once(':').filter(|(name, rest)| !name.is_empty() && !is_hosts(run) && is_hosts(rest));
+    [run].into_iter().chain(after_name.map(|(_, rest)| rest)).flat_map(with_and_without_port).collect()
+}
+
+fn with_and_without_port(run: &str) -> Vec<u128> {
     let (before, port) = run.rsplit_once(':').unwrap_or_default();
     let whole = run.parse::<Ipv6Addr>().ok();
     let is_port = port.parse::<u16>().is_ok_and(|number| match whole {

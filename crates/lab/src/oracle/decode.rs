@@ -243,7 +243,8 @@ fn mark_at(text: &[u8]) -> Option<(Vec<u8>, usize)> {
         ));
     }
     if let Some((mut words, mut length)) = mail_word(text) {
-        let gap = |at: usize| regex!(r"^[ \t\r\n?]*").find(&text[at..]).map_or(0, |gap| gap.len());
+        let gap =
+            |at: usize| regex!(r"^(?:[ \t\r\n?]|#01[125])*").find(&text[at..]).map_or(0, |gap| gap.len());
         while let Some((word, more)) = mail_word(&text[length + gap(length)..]) {
             words.extend(word);
             length += gap(length) + more;

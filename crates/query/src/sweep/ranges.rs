@@ -100,7 +100,7 @@ pub(super) fn each_range_in<E>(line: &str, mut visit: impl FnMut(Range) -> Resul
     };
     let (mut previous, mut visited) = (None, Ok(()));
     any_address(text.as_bytes(), |found| {
-        if !found.has_short_port {
+        if !found.is_second_reading() {
             let ending = previous.replace(found.clone()).and_then(|first| range(first, &found));
             let starting = up_to_number(found.address, &text[found.span.end..]);
             visited = ending.into_iter().chain(starting).try_for_each(&mut visit);

@@ -108,7 +108,10 @@ fn numbers(text: &str, mut found: impl FnMut(&str)) {
             .strip_prefix('/')
             .map_or(0, |rest| 1 + rest.bytes().take(3).take_while(u8::is_ascii_digit).count());
         let (address, network) = (&text[seen.span.clone()], &text[seen.span.start..seen.span.end + length]);
-        if !seen.has_short_port && address.contains(':') && address.contains(|c: char| c.is_ascii_digit()) {
+        if !seen.is_second_reading()
+            && address.contains(':')
+            && address.contains(|c: char| c.is_ascii_digit())
+        {
             found(if host(network).is_some() { network } else { address });
         }
     });

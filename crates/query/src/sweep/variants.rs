@@ -66,9 +66,9 @@ pub fn with_plain_ampersands(text: &str) -> Option<String> {
 fn other_addresses(text: &str, entry: &Indicator) -> Vec<(String, DoubtKind)> {
     let mut addresses = Vec::new();
     find_addresses(text.as_bytes(), |found| {
-        if found.has_short_port && !text[..found.span.start].ends_with('[') {
+        if found.has_short_port && !found.follows_a_name && !text[..found.span.start].ends_with('[') {
             addresses.push((text[found.span].to_owned(), DoubtKind::BeforePort));
-        } else if !found.has_short_port
+        } else if !found.is_second_reading()
             && Indicator::parse(&text[found.span.clone()]).is_ok_and(|it| it.target != entry.target)
         {
             addresses.push((text[found.span].to_owned(), DoubtKind::Wrapped));

@@ -14,13 +14,20 @@ pub struct Found {
     pub span: Range<usize>,
     /// It is another reading of a longer address, as `2001:db8::1` is of `2001:db8::1:443`.
     pub has_short_port: bool,
+    /// It leaves out the first group of its run, which ends a name as in `inside_2:2001:db8::1`.
+    pub follows_a_name: bool,
 }
 
 impl Found {
-    /// The index of a block that an earlier release read has no key for an address before a short port.
+    /// The index of a block that an earlier release read has no key for an address before a short port, or after a name.
     #[inline]
     pub(crate) fn counts_in(&self, record: &Record<'_>) -> bool {
-        !self.has_short_port || record.is_read_as_today()
+        (!self.has_short_port || record.is_read_as_today())
+            && (!self.follows_a_name || record.has_addresses_after_names())
+    }
+
+    pub(crate) fn is_second_reading(&self) -> bool {
+        self.has_short_port || self.follows_a_name
     }
 }
 
@@ -90,6 +97,7 @@ fn any_address_or_else(
                 passes(found) || shorter.is_some_and(&mut passes)
             };
             whole.is_some_and(&mut passes_either_way)
+                || ipv6_after_name(bytes, run.clone()).is_some_and(&mut passes_either_way)
                 || tail.is_some_and(|tail| {
                     !is_mapped && ipv6_before_ipv4(bytes, run.start, tail).any(&mut passes_either_way)
                 })
@@ -193,6 +201,7 @@ fn ipv4_around(bytes: &[u8], third_dot: usize) -> Option<Found> {
         address: IPV4_BASE | Address::from(bits),
         span: start..end,
         has_short_port: false,
+        follows_a_name: false,
     })
 }
 
@@ -276,6 +285,26 @@ fn colon_run(bytes: &[u8], at: usize) -> (Range<usize>, Option<usize>) {
     (start..end, None)
 }
 
+/// Firewalls write `INTERFACE:ADDRESS`, and a name such as `dc1` or `inside_2` ends like a group. It is taken for a name too if
+/// no host's address starts with it, and one does with the group after it.
+#[inline]
+fn ipv6_after_name(bytes: &[u8], run: Range<usize>) -> Option<Found> {
+    let start = run.start + usize::from(bytes[run.start] == b':');
+    let name = bytes[start..run.end].iter().take_while(is_hex).count();
+    let rest = start + name + 1..run.end;
+    let is_likelier =
+        name > 0 && starts_a_host(bytes.get(rest.clone())?) && !starts_a_host(&bytes[start..run.end]);
+    Some(Found { follows_a_name: true, ..is_likelier.then(|| ipv6_in(bytes, rest))?? })
+}
+
+/// Whether the first group of a run is in 2000::/3, fc00::/7 or fe80::/10.
+#[inline]
+fn starts_a_host(run: &[u8]) -> bool {
+    let [group @ .., b':'] = run.first_chunk::<5>().unwrap_or(&[0; 5]) else { return false };
+    let group = group.iter().try_fold(0, |sum, &digit| Some(sum << 4 | char::from(digit).to_digit(16)?));
+    matches!(group, Some(0x2000..=0x3fff | 0xfc00..=0xfdff | 0xfe80..=0xfebf))
+}
+
 /// The colon before `tail` may join two addresses. So may the tail's first dot, if four more octets follow it.
 #[cold]
 fn ipv6_before_ipv4(bytes: &[u8], start: usize, tail: usize) -> impl Iterator<Item = Found> {
@@ -303,7 +332,7 @@ fn ipv6_in(bytes: &[u8], run: Range<usize>) -> Option<Found> {
     }
     let found = |end: usize| {
         let address = (!word_at(bytes, end)).then(|| parse_ipv6(&bytes[start..end]))??;
-        Some(Found { address, span: start..end, has_short_port: false })
+        Some(Found { address, span: start..end, has_short_port: false, follows_a_name: false })
     };
     found(end).or_else(|| {
         let port = bytes[start..end].iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
@@ -318,7 +347,12 @@ fn without_short_port(bytes: &[u8], found: &Found) -> Option<Found> {
     let is_port = matches!(port, [_, b'1'..=b'9', _, ..]) && port[1..].iter().all(u8::is_ascii_digit);
     // `::ffff:a01:203` is an IPv4 address.
     let address = (is_port && found.address >> 32 != IPV4_BASE >> 32).then(|| parse_ipv6(rest))??;
-    Some(Found { address, span: found.span.start..found.span.start + rest.len(), has_short_port: true })
+    Some(Found {
+        address,
+        span: found.span.start..found.span.start + rest.len(),
+        has_short_port: true,
+        ..*found
+    })
 }
 
 /// IPv6 as it is, and IPv4 as `::ffff:a.b.c.d`.

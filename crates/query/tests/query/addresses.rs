@@ -38,6 +38,10 @@ fn addresses_are_found_in_the_company_they_keep() {
         ("2001:db8::1:10.3.2.0", "10.3.2.0 2001:db8::1 2001:db8::1:a03:200"),
         ("2001:db8:0:0:0:dead:0:1.10.3.2.0", "1.10.3.2 10.3.2.0 2001:db8::dead:0:1"),
         ("2001:db8:1::443true", ""),
+        ("inside_2:2001:db8::1/443", "2001:db8::1 2:2001:db8::1"),
+        ("to:dc1:fd00:1:2:3:4:5:6:a/443", "fd00:1:2:3:4:5:6:a"),
+        ("Gi0/1.100:fe80::1:22", "fe80::1 fe80::1:22 100:fe80::1 100:fe80::1:22"),
+        ("2001:2001::1 64:ff9b::1", "2001:2001::1 64:ff9b::1"),
         ("::ffff:10.1.2.3:80 64:ff9b::1.2.3.4", "1.2.3.4 10.1.2.3 64:ff9b::102:304"),
         ("10:00:00 aa:bb:cc:dd:ee:ff std::vector [Convert]::From arn:aws:iam::123456789012:x", ""),
         ("arn:aws:s3:::bucket 01:02:03:04:05:06:07:08:09:0a:0b:0c", ""),
@@ -90,9 +94,20 @@ fn every_spelling_of_ipv6_is_found() {
         let text = format!("{}{before}{spelled}{after}", " ".repeat(random.random_range(0..64)));
         let mut expected = BTreeSet::from([address.to_canonical().to_string()]);
         let (before, last) = spelled.rsplit_once(':').unwrap();
-        if last.parse::<u16>().is_ok_and(|port| port >= 10 && port.to_string() == last) {
-            expected.extend(before.parse::<Ipv6Addr>().map(|it| it.to_canonical().to_string()));
+        let is_port = last.parse::<u16>().is_ok_and(|port| port >= 10 && port.to_string() == last);
+        let mut readings = Vec::from_iter(is_port.then_some(before));
+        let is_hosts = |group| matches!(group, 0x2000..=0x3fff | 0xfc00..=0xfdff | 0xfe80..=0xfebf);
+        if !spelled.starts_with(':') && !is_hosts(groups[0]) && is_hosts(groups[1]) {
+            readings.extend(
+                [Some(&*spelled), is_port.then_some(before)]
+                    .into_iter()
+                    .flatten()
+                    .map(|it| it.split_once(':').unwrap().1),
+            );
         }
+        expected.extend(
+            readings.iter().flat_map(|it| it.parse::<Ipv6Addr>()).map(|it| it.to_canonical().to_string()),
+        );
         assert_eq!(found_in(&text), expected, "{text}");
     }
 }

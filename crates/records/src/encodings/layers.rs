@@ -265,7 +265,7 @@ fn decode_at(
         DnsName => return marks::dns_name(rest, out),
         Link => return links::decode(rest, edition, out),
         Plus => (' ', 1),
-        MailWord => return mime::decode(rest, out),
+        MailWord => return mime::decode(rest, edition, out),
         Entity => {
             let (meaning, length) = marks::entity(rest)?;
             out.extend_from_slice(&meaning);

@@ -5,6 +5,7 @@ use base64::alphabet::STANDARD;
 use base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
 use encoding_rs::{Encoding, UTF_8};
 
+use crate::edition::{Change, Edition};
 use crate::text::escapes::hex;
 
 /// Logs cut long subjects anywhere.
@@ -59,12 +60,22 @@ impl<'a> Word<'a> {
 }
 
 /// Decodes the words in a row that the text starts with, and says how much of it they took. The space between two is
-/// no part of the text. Postfix logs a line end there as `?`.
-pub(super) fn decode(text: &[u8], out: &mut Vec<u8>) -> Option<usize> {
+/// no part of the text. Postfix logs a line end there as `?`, and rsyslog as `#012`.
+pub(super) fn decode(text: &[u8], edition: Edition, out: &mut Vec<u8>) -> Option<usize> {
     let mut word = Word::at(text)?;
     loop {
         word.decode(out)?;
-        match Word::at(split_while(word.after, |byte| b" \t\r\n?".contains(byte)).1) {
+        let mut rest = word.after;
+        loop {
+            rest = match rest {
+                [b' ' | b'\t' | b'\r' | b'\n' | b'?', rest @ ..] => rest,
+                [b'#', b'0', b'1', b'1' | b'2' | b'5', rest @ ..] if edition.has(Change::FoldsInOctal) => {
+                    rest
+                }
+                _ => break,
+            };
+        }
+        match Word::at(rest) {
             Some(next) => word = next,
             None => return Some(text.len() - word.after.len()),
         }

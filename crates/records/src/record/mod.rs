@@ -135,6 +135,12 @@ impl<'a> Record<'a> {
         self.context.edition.has(Change::AddressesBeforeShortPorts)
     }
 
+    /// Whether its block's index has the `2001:db8::1` of `dc1:2001:db8::1`.
+    #[inline]
+    pub fn has_addresses_after_names(&self) -> bool {
+        self.context.edition.has(Change::AddressesAfterNames)
+    }
+
     /// One of `json`, `csv`, `zeek`, `w3c`, `cloudfront`, `vpc-flow`, `alb`, `nlb`, `elb`, `s3-access`, `route53`,
     /// `web-access`, `web-error`, `syslog`, `cef`, `leef`, `windows-xml`, `panos`, `auditd`, `key-value` and `text`.
     ///

@@ -150,7 +150,7 @@ impl Builder {
 
     fn add_addresses(&mut self, record: &Record<'_>) {
         let sections = Sections::only(self.section + self.sections_begun_by(record));
-        self.addresses.add(record.text(), record.time(), sections, &mut self.terms.terms);
+        self.addresses.add(record, sections, &mut self.terms.terms);
     }
 
     fn add_text(&mut self, record: &Record<'_>) {
@@ -247,9 +247,12 @@ struct AddressCollector {
 
 impl AddressCollector {
     #[inline]
-    fn add(&mut self, text: &[u8], time: Timestamp, sections: Sections, terms: &mut BlockTerms) {
+    fn add(&mut self, record: &Record<'_>, sections: Sections, terms: &mut BlockTerms) {
         self.line += 1;
+        let (text, time) = (record.text(), record.time());
         let add = |found: Found| match address_key(found.address) {
+            // A count from the index must equal the matcher's.
+            _ if found.follows_a_name && !record.has_addresses_after_names() => {}
             (Table::Ipv4, key) => self.ipv4.add(key as u32, self.line, time, sections),
             (_, key) => self.ipv6.add(key, self.line, time, sections),
         };
