@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/jobs/job.rs:82 watches only sources with has_divided, which catalog/src/state/decide/ownership.rs:50 sets only for pairs with one URL.
 
-**It stands.** No fix has been tried.
+**Fix.** A job runs again when a source within or around one that it searched ends its backfill, which is when that has taken the files. Until then its answer may still have lines that have already moved.
 
-**Test.** `known_issue_job_keeps_lines_that_moved_to_another_source`, which is expected to fail.
+**Test.** `a_job_gives_up_the_lines_that_pass_to_a_source_within_its_own` in `cli/tests/operation/jobs.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: alerts/src/scheduling/alerted.rs (first_id) has the period and the time in the ID.
 
-**It stands.** No fix has been tried.
+**It stands.** The time that such a line was first given is lost with the index, so it falls in another period. An ID with neither period nor time would be the same for a line that a truncated log says again, and a receiver would drop that alert. An ID by the line's place, as plain rules give, would need the file's generation in a search's answer, and a number for each overlapping window. That has not been built.
 
-**Test.** `known_issue_restore_changes_ids_of_undated_scheduled_alerts`, which is expected to fail.
+**Test.** `known_issue_a_restore_keeps_the_ids_of_a_scheduled_rules_undated_lines` in `cli/tests/operation/backup.rs`, which is expected to fail.

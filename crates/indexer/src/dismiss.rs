@@ -200,7 +200,12 @@ impl Indexer {
             stream::iter(judged).map(choose).buffered(REQUESTS_AT_ONCE).try_concat().await?;
         let forgotten =
             amendments.iter().filter(|(_, change)| *change == Amend::ForgetIfGone).map(|(entry, _)| entry);
-        let alerted = Vec::from_iter(forgotten.filter(|it| !it.alerts.is_empty()));
+        let mut alerted = Vec::new();
+        for entry in Vec::from_iter(forgotten) {
+            if self.node.rules.may_have_alerted(ledger, entry).await.map_err(Error::unavailable)? {
+                alerted.push(entry);
+            }
+        }
         let own = stream::iter(0..alerted.len()).map(|at| own_matches(&self.node, ledger, alerted[at]));
         let own: Vec<_> = own.buffered(COPIES_AT_ONCE).try_collect().await?;
         let texts = Vec::from_iter(alerted.into_iter().zip(own));

@@ -51,7 +51,7 @@ use crate::stored::{Backend, Trailing, decode, unpack};
 pub(crate) const READ_AHEAD: usize = 16;
 const SMALL_SECTION_BYTES: u64 = 4 << 10;
 /// In the label of alerts that come of a search of several sources. No source has it.
-const SEVERAL_SOURCES: SourceId = SourceId(0);
+pub(crate) const SEVERAL_SOURCES: SourceId = SourceId(0);
 
 /// Stands for a rule's ID where space matters.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

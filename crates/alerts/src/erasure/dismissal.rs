@@ -4,21 +4,24 @@
 //! could tell them apart, and a search cannot either: another encoding or release gives a line that stays another text.
 
 use std::collections::{BTreeSet, HashMap};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH};
+use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH, SourceState};
 use spoor_model::rotation::former_names;
 use spoor_model::{ObjectId, ObjectKind, SourceId, TimeRange};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::PREFIX;
-use crate::batch::{ERASED, Entry, MatchedTexts, sections_of, unless_damaged};
-use crate::error::Result;
+use crate::batch::{ERASED, Entry, MatchedTexts, SEVERAL_SOURCES, sections_of, unless_damaged};
+use crate::error::{AlertsError, Result};
+use crate::scheduling::alerted;
 use crate::stored::{Backend, Trailing, encode, pack};
 use crate::{Lineage, RuleBook};
 
 const TEXTS_PER_COMMIT: usize = 100;
+const LONGEST_WINDOW: Duration = Duration::from_hours(366 * 24);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Dismissed {
@@ -62,6 +65,29 @@ impl Dismissed {
         }
     }
 
+    /// A scheduled rule's alerts are not committed with any file, so they are found by the periods that hold its times.
+    pub async fn add_periods(&mut self, book: &RuleBook, ledger: &Ledger) -> Result<()> {
+        let snapshot = ledger.snapshot();
+        let rules = match book.as_written(snapshot).await {
+            Err(AlertsError::RulesLost(_)) => return Ok(()),
+            rules => rules?,
+        };
+        let Some(state) = snapshot.source(self.source).filter(|_| !self.time.is_empty()) else {
+            return Ok(());
+        };
+        // A wrong date must not make it go through centuries.
+        let from = self.time.from.max(state.source.added_at.minus(LONGEST_WINDOW));
+        let latest = book.backend().shared_time().plus(LONGEST_WINDOW);
+        for rule in rules.rules() {
+            let Some(schedule) = rule.schedule() else { continue };
+            let ends = TimeRange { from, to: self.time.to.plus(schedule.window).min(latest) };
+            if !ends.is_empty() {
+                self.batches.extend(alerted::batches(ledger, &rule.info().id, ends).await?);
+            }
+        }
+        Ok(())
+    }
+
     /// Gives each match that its batches have under one of its names, and that has not been erased.
     async fn each_named_match(
         &self,
@@ -74,10 +100,14 @@ impl Dismissed {
             let has_outside_names = self.names.iter().any(|name| Lineage::name_in("", name) == *name);
             for at in sections_of(&batch)? {
                 let (source, is_own) = (at.label.source, at.label.source == self.source);
-                if !is_own && !has_outside_names {
+                if !is_own && !has_outside_names && source != SEVERAL_SOURCES {
                     continue;
                 }
                 let Some(section) = unless_damaged(at.read(backend).await)? else { continue };
+                let is_its_source = |it: &SourceState| it.source.id == self.source;
+                let is_own = is_own
+                    || source == SEVERAL_SOURCES
+                        && ledger.snapshot().source_named(&section.source).is_some_and(is_its_source);
                 let is_named = |it: &Entry| {
                     (is_own && self.names.contains(&it.file))
                         || self.names.contains(&Lineage::name_in(&section.source, &it.file))
@@ -146,13 +176,21 @@ impl MatchFinder {
 }
 
 impl RuleBook {
+    /// An entry does not list the alerts of scheduled rules.
+    pub async fn may_have_alerted(&self, ledger: &Ledger, entry: &FileEntry) -> Result<bool> {
+        Ok(!entry.alerts.is_empty()
+            || entry.records() > 0 && !self.match_finder(ledger, entry).await?.matches.is_empty())
+    }
+
     pub async fn match_finder(&self, ledger: &Ledger, entry: &FileEntry) -> Result<MatchFinder> {
         let mut finder = MatchFinder::default();
         let add = |_: &RecordedBatch, _, entry: Entry| {
             finder.matched.add(&entry.raw);
             finder.matches.entry(entry.record).or_default().insert(entry.raw);
         };
-        Dismissed::of(entry, None).each_named_match(self.backend(), ledger, add).await?;
+        let mut dismissed = Dismissed::of(entry, None);
+        dismissed.add_periods(self, ledger).await?;
+        dismissed.each_named_match(self.backend(), ledger, add).await?;
         Ok(finder)
     }
 

@@ -43,7 +43,7 @@ pub(crate) async fn carry_out(
 ) {
     let (snapshot, mut before) = (backend.catalog.latest(), std::mem::take(&mut waiting.0));
     for (name, register) in snapshot.registers(PREFIX) {
-        let Ok(dismissed) = decode::<Dismissed>(&register.value) else { continue };
+        let Ok(mut dismissed) = decode::<Dismissed>(&register.value) else { continue };
         let state = snapshot.source(dismissed.source);
         let orders = state.iter().flat_map(|it| &it.reindexing.coverage().reindexed);
         let order = orders.filter(|(_, time)| time.overlaps(dismissed.time)).map(|(order, _)| *order).max();
@@ -58,6 +58,8 @@ pub(crate) async fn carry_out(
         }
         let finish = async {
             if state.is_some() {
+                // Only now, since periods go on being judged until the dismissal has been committed.
+                dismissed.add_periods(book, &backend.catalog.confirmed_ledger().await?).await?;
                 dismissed.erase(&backend.with_one_wait(), book, search).await?;
             }
             backend.transact(vec![RegisterUpdate::delete(name, register.version)], Vec::new()).await

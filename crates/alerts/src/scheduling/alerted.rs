@@ -5,7 +5,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::hash::Hash;
 
-use spoor_catalog::Alerted;
+use spoor_catalog::{Alerted, Ledger};
 use spoor_model::{AlertId, ObjectId, TimeRange, Timestamp};
 use spoor_rules::{Schedule, nth_id, row_id};
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,9 +24,9 @@ pub(super) fn note(rule: &str, end: Timestamp, batch: ObjectId) -> Alerted {
     Alerted { log: log_of(rule), time: TimeRange::at(end), batch }
 }
 
-/// The alerts of the periods with these ends. None if some have expired, so that it is not known what has alerted.
-pub(super) async fn read(backend: &Backend, rule: &str, ends: TimeRange) -> Result<Option<Vec<Entry>>> {
-    let (ledger, mut batches) = (backend.catalog.ledger(), BTreeSet::new());
+/// Those with the alerts of the periods with these ends.
+pub(crate) async fn batches(ledger: &Ledger, rule: &str, ends: TimeRange) -> Result<BTreeSet<ObjectId>> {
+    let mut batches = BTreeSet::new();
     // One period has at most a batch for each alert, and a day at most a period for each second.
     let most =
         PeriodAnswer::ROWS_MAX + 1 + ends.to.since(ends.from).as_secs().min(DAY_SECONDS as u64) as usize;
@@ -35,6 +35,13 @@ pub(super) async fn read(backend: &Backend, rule: &str, ends: TimeRange) -> Resu
         let notes = ledger.alerted(log_of(rule), ends.intersect(TimeRange { from, to }), most).await?;
         batches.extend(notes.iter().filter(|it| ends.overlaps(it.time)).map(|it| it.batch));
     }
+    Ok(batches)
+}
+
+/// The alerts of the periods with these ends. None if some have expired, so that it is not known what has alerted.
+pub(super) async fn read(backend: &Backend, rule: &str, ends: TimeRange) -> Result<Option<Vec<Entry>>> {
+    let ledger = backend.catalog.ledger();
+    let batches = batches(&ledger, rule, ends).await?;
     let (mut unseen, mut entries) = (batches.len(), Vec::new());
     for object in ledger.all_alert_batches_of(batches).await? {
         let Some(batch) = ledger.alert_batch_of(object).await?.filter(|it| !it.is_expired()) else {

@@ -4,7 +4,7 @@
 //! read. So each row alerts once, however many nodes have searched its period, and however often. See
 //! journal/scheduled-rules.md and journal/late-lines.md.
 
-mod alerted;
+pub(crate) mod alerted;
 mod arrivals;
 mod judge;
 mod search;

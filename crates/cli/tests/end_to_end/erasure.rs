@@ -62,6 +62,31 @@ async fn so_does_one_that_states_no_time() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_erased_line_leaves_the_alerts_of_scheduled_rules() {
+    let user = User::new().await;
+    let rule = |id, sources| format!("id: {id}\n{sources}schedule: 1s\nwindow: 1h\nquery: password\n");
+    user.add_rules(&[rule("one", "sources: [logs]\n"), rule("all", "")].join("---\n")).await;
+    let now = jiff::Timestamp::now();
+    let line = |(ago, text)| format!("{} {text}\n", now - jiff::SignedDuration::from_secs(ago));
+    let lines = [(4, "fine"), (3, "password hunter2"), (2, "password kept"), (1, "end")].map(line);
+    user.land("app.log", lines.concat()).await;
+    for rule in ["one", "all"] {
+        user.alerts(rule, 2).await;
+    }
+    user.land("app.log", lines.concat().replace(&lines[1], "")).await;
+    user.ok(&["source", "dismiss", "logs", "app.log"]).await;
+    // A period's search may have begun before the dismissal.
+    for rule in ["one", "all"] {
+        user.alerts(rule, user.alerts(rule, 0).await.len() + 3).await;
+    }
+    user.ok(&["source", "reindex", "logs"]).await;
+    let count =
+        async |text| user.json(&["alerts"]).await.iter().filter(|it| it.to_string().contains(text)).count();
+    eventually("the erasure", async || count("hunter2").await == 0).await;
+    assert!((2..=count("password kept").await).contains(&count("(erased)").await));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_cursor_from_before_an_erasure_is_refused() {
     let user = User::new().await;
     let line = |at| format!("2026-03-01T10:00:0{at}Z {}\n", if at == 2 { "hunter2" } else { "fine" });

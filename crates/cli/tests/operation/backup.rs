@@ -810,3 +810,31 @@ async fn a_scheduled_rule_goes_on_from_its_backup_under_the_same_ids() {
     let restored = beyond(&site, &lost).await;
     assert!(lost.iter().all(|(end, id)| restored[end] == *id), "{lost:?} {restored:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a restored index gives undated lines the time of their log's last version"]
+async fn known_issue_a_restore_keeps_the_ids_of_a_scheduled_rules_undated_lines() {
+    let mut site = Site::new(true).await;
+    site.run("source add app s3://logs/app").await;
+    std::fs::write(site.path("rules.yml"), "id: each\nschedule: 1s\nwindow: 1s\nquery: sudo").unwrap();
+    site.run(&format!("rule add {}", site.path("rules.yml"))).await;
+    site.run("status --wait").await;
+    site.run(step("back up")).await;
+    let ids = async |site: &Site, count| {
+        let have_come = || async {
+            let id = |line| serde_json::from_str::<Value>(line).unwrap()["id"].to_string();
+            let listed = site.run("alerts -ojsonl").await;
+            Ok(Some(std::collections::BTreeSet::from_iter(listed.lines().map(id)))
+                .filter(|it| it.len() >= count))
+        };
+        wait_for("the alerts", PATIENCE, have_come).await.unwrap()
+    };
+    site.land("app/a.log", "sudo one\n".into()).await;
+    ids(&site, 1).await;
+    site.land("app/a.log", "sudo one\nsudo two\n".into()).await;
+    let lost = ids(&site, 2).await;
+    site.lose_the_index().await;
+    site.run(PLAIN_RESTORE).await;
+    site.start_restored().await;
+    assert_eq!(ids(&site, 2).await, lost);
+}

@@ -264,3 +264,20 @@ async fn jobs_that_must_run_again_do_not_take_each_others_memory() {
         assert_eq!(code, 1, "{said}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_gives_up_the_lines_that_pass_to_a_source_within_its_own() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let inner = scratch.path().join("all/pci");
+    add_log(&cluster, "all", "2026-03-01T00:00:00Z found login\n").await;
+    std::fs::create_dir(&inner).unwrap();
+    std::fs::write(inner.join("a.log"), "2026-03-01T00:00:00Z found card\n").unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    cluster.run(&["source", "set", "all", "--exclude", "pci/**"]).await.unwrap();
+    let id = detach(&cluster, &["found", "--source=all"]).await;
+    assert!(result(&cluster, &[&id]).await.1.contains("card"));
+    cluster.add_source("pci", inner.to_str().unwrap()).await.unwrap();
+    let lacks_it = async || Ok(Some(result(&cluster, &[&id]).await.1).filter(|it| !it.contains("card")));
+    assert!(wait_for("the new answer", PATIENCE, lacks_it).await.unwrap().contains("login"));
+}

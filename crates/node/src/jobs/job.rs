@@ -84,6 +84,19 @@ impl Job {
         let dividing = snapshot.sources().filter(|it| it.has_divided);
         self.searched(basis, snapshot).count() == basis.sources
             && self.searched(basis, snapshot).chain(dividing).all(|it| it.last_intervention() <= basis.as_of)
+            && !self.may_have_given_up_files(basis, snapshot)
+    }
+
+    /// A source within or around one that was searched takes that one's excluded files as it reads its old ones.
+    fn may_have_given_up_files(&self, basis: &Basis, snapshot: &Snapshot) -> bool {
+        let has_read_since = |it: &SourceState| {
+            snapshot
+                .backfill(&it.source.name)
+                .is_some_and(|(it, set_by)| it.has_ended && set_by > basis.as_of)
+        };
+        let mut pairs =
+            snapshot.nestings().into_iter().flat_map(|it| [(it.outer, it.inner), (it.inner, it.outer)]);
+        pairs.any(|(own, other)| self.has_searched(basis, own) && has_read_since(other))
     }
 
     /// An answer made with unlimited rights has statistics that tell of other sources.
@@ -98,9 +111,11 @@ impl Job {
         basis: &'a Basis,
         snapshot: &'a Snapshot,
     ) -> impl Iterator<Item = &'a SourceState> {
-        snapshot
-            .sources()
-            .filter(|it| Some(it.source.id) <= basis.newest_source && self.searches(&it.source.name))
+        snapshot.sources().filter(|it| self.has_searched(basis, it))
+    }
+
+    fn has_searched(&self, basis: &Basis, state: &SourceState) -> bool {
+        Some(state.source.id) <= basis.newest_source && self.searches(&state.source.name)
     }
 
     fn searches(&self, source: &str) -> bool {
