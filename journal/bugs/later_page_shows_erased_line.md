@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: catalog Snapshot::rewind (:238, Segment::as_of :259) un-hides every file hidden since the first page, dismissed ones too; search/src/searcher.rs gather has no test like jobs/job.rs:84.
 
-**Fix.** A cursor is refused if a source that it searches has had lines dismissed, or was ordered to be indexed again, since its first page. That is when a detached search runs again too. Hiding the dismissed files in the old snapshot would not do, since a merge may have put them in other segments meanwhile. A longer retention no longer sets the mark of an erasure, so it keeps cursors valid. The cost is that a search must be begun again after any dismissal in its sources.
+**Fix.** A dismissal that takes lines out of answers sets a register of its source, and a cursor from before that is refused. Hiding the dismissed files in the old snapshot would not do, since a merge may have put them in other segments meanwhile. A first draft went by the source's mark of an erasure, as detached searches do. Indexing again sets that too, so it refused sound cursors, which two existing tests showed. The cost is that a search must be begun again after a dismissal in its sources.
 
 **Test.** `a_cursor_from_before_an_erasure_is_refused` in `cli/tests/end_to_end/erasure.rs`.

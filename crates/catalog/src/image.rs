@@ -93,6 +93,11 @@ impl Snapshot {
     /// lines and their owners' rights may have been given up since.
     pub const JOBS: &str = "jobs/";
 
+    /// It has no value, and is set after each dismissal that takes lines out of the source's answers.
+    pub fn register_of_dismissals(source: spoor_model::SourceId) -> String {
+        format!("dismissals/{}", source.0)
+    }
+
     /// The register of [`Self::other_areas`], in JSON.
     pub const OTHER_AREAS: &str = "former-indexes";
 

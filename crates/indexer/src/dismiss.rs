@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
-    Amend, Command, FileEntry, FileFacts, FileOutcome, Lead, Ledger, PublishedFile, Succession, Undecoded,
+    Amend, Command, CommitError, FileEntry, FileFacts, FileOutcome, Lead, Ledger, PublishedFile, Refusal,
+    RegisterUpdate, Snapshot, Succession, Undecoded,
 };
 use spoor_model::{FileRef, FileVersion, Source};
 use spoor_store::Abilities;
@@ -261,6 +262,9 @@ impl Indexer {
             while !changes.is_empty() {
                 let files = changes.iter().map(|(entry, change)| entry.amend(change.clone())).collect();
                 self.node.catalog.commit(Command::Amend { source: source.id, files }).await?;
+                if changes.iter().any(|(_, change)| *change == Amend::ForgetIfGone) {
+                    self.end_cursors(source).await?;
+                }
                 let ledger = &self.node.catalog.confirmed_ledger().await?;
                 let look = |(old, change): Change| async move {
                     Ok::<_, Error>((as_it_is_now(ledger, &old).await?, old, change))
@@ -280,5 +284,17 @@ impl Indexer {
         }
         tighten_gap(&self.node, source.id).await?;
         Ok(count)
+    }
+
+    /// Their snapshots still have the lines that were just dismissed.
+    async fn end_cursors(&self, source: &Source) -> Result<(), Error> {
+        let (catalog, name) = (&self.node.catalog, Snapshot::register_of_dismissals(source.id));
+        let version = catalog.confirmed().await?.register(&name).map(|it| it.version);
+        let registers = vec![RegisterUpdate::set(name, version, "")];
+        match catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await {
+            // Another dismissal has set it since.
+            Err(CommitError::Refused(Refusal::RegisterChanged(_))) => Ok(()),
+            committed => Ok(committed.map(drop)?),
+        }
     }
 }

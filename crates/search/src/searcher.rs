@@ -317,8 +317,10 @@ impl Searcher {
                 let snapshot = local.catalog.at(cursor.snapshot).await?.ok_or(SearchError::CursorExpired)?;
                 let gather = Gather::new(local, question, snapshot.clone())?;
                 // That snapshot still shows what has been erased since.
-                let mut searched = gather.selection.sources.keys().filter_map(|id| snapshot.source(*id));
-                match searched.any(|it| it.reindexing.may_have_erased_after(cursor.snapshot)) {
+                let dismissals = |id| snapshot.register(&Snapshot::register_of_dismissals(id));
+                let searched = gather.selection.sources.keys().copied();
+                let has_erased = searched.filter_map(dismissals).any(|it| it.version > cursor.snapshot);
+                match has_erased {
                     true => Err(SearchError::CursorExpired),
                     false => Ok(gather),
                 }

@@ -280,15 +280,11 @@ impl Reindexing {
     }
 
     pub(super) fn order(&mut self, seq: Seq, time: TimeRange) {
-        // Lines that a new version has replaced are erased with no dismissal.
-        self.erased = self.erased.max(Some(seq - 1));
-        self.order_without_erasing(seq, time);
-    }
-
-    pub(super) fn order_without_erasing(&mut self, seq: Seq, time: TimeRange) {
         self.is_upgrade_overtaken = self.misread_until.is_some() && self.is_upgrading();
         self.orders.retain(|(_, earlier)| !time.covers(*earlier));
         self.orders.push((seq, time));
+        // Lines that a new version has replaced are erased with no dismissal.
+        self.erased = self.erased.max(Some(seq - 1));
         if self.upgrade.take_if(|upgrade| *upgrade == seq).is_some() {
             self.scope = Scope::All;
         }
@@ -339,11 +335,6 @@ impl Reindexing {
             self.purge = Some((done, self.purge.map_or(time, |(_, earlier)| earlier.hull(time))));
             self.erased.take_if(|_| erased < order && time == TimeRange::ALL);
         }
-    }
-
-    /// The mark of a dismissal goes only when a purge takes its place.
-    pub fn may_have_erased_after(&self, seq: Seq) -> bool {
-        self.erased.or(self.purge.map(|(done, _)| done)).is_some_and(|it| it > seq)
     }
 
     /// Whether a segment of the source must lose its hidden files, however few, since they may hold erased lines.

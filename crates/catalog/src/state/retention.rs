@@ -92,7 +92,7 @@ impl SourceState {
         self.once_retained_from = self.once_retained_from.max(Some(time.to.min(now)));
         (self.retained_from, *step) = (time.from, RestorationStep::Reading);
         (self.bound_moved_back, self.revised) = (seq, seq);
-        self.reindexing.order_without_erasing(seq, *time);
+        self.reindexing.order(seq, *time);
     }
 
     /// The first guessed times just before the bound may in truth be within the retention.
