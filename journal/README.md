@@ -44,6 +44,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [editions](editions.md) | The layers of `records`, and where old readings live |
 | [csv-and-syslog](csv-and-syslog.md) | Our parsers against csv-core and syslog_loose |
 | [indexing-under-rules](indexing-under-rules.md) | Plans for each schema, and other savings under all Sigma rules |
+| [runs-of-records](runs-of-records.md) | What each part of indexing costs on the large estate; one step for many records; huge pages |
+| [parsing-for-the-estate](parsing-for-the-estate.md) | Dating a record once, turning absent names away, and what is left of reading's cost |
+| [matching-for-the-estate](matching-for-the-estate.md) | Rules and watched lists on the large estate |
 | [splits](splits.md) | Handing a kind's files over to its new source |
 | [organisations](organisations.md) | A source for each kind of AWS log; `@source` and `@file`; files that are no logs |
 | [reindexing](reindexing.md) | Indexing 730 million files again, without a second alert; lost, repeated and expired files |
@@ -74,6 +77,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | The catalog | |
 |---|---|
 | [catalog](catalog.md) | A commit log of our own in the bucket, or SlateDB |
+| [bounded-head](bounded-head.md) | Labels, drafts and the bound on the catalog's head |
+| [catalog-cpu](catalog-cpu.md) | What the catalog and the planner cost a node at the large estate's shape |
 | [declining](declining.md) | Moving duties off a node that is alive but unable |
 | [histories](histories.md) | Keeping a node to its own index, through copies and rollbacks |
 | [backup](backup.md) | What a backup copies, and how a restore alerts before it has copied everything |
@@ -122,6 +127,9 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [hunt-rounds](hunt-rounds.md) | Taking the waiting out of a hunt |
 | [fresh-segments](fresh-segments.md), [bounded-hunts](bounded-hunts.md) | Keepers' filters of the newest segments; a hunt's work that does not grow with the load |
 | [slow-nodes](slow-nodes.md), [giving-way](giving-way.md) | Pings and slow links; scans that wait for large hunts |
+| [late-keepers](late-keepers.md) | Probing in doubling rounds when keepers are late; 64 keepers in a large cluster |
+| [needless-hedges](needless-hedges.md) | Hedges and replacements that stop when trouble is everywhere |
+| [full-cores](full-cores.md) | The sweeps' lane, and why large hunts wait for slots |
 | [slots-between-hunts](slots-between-hunts.md) | Why the p99 was hunts that waited for a larger one |
 | [where-time-goes](where-time-goes.md), [priorities](priorities.md) | A hunt's phases on twelve machines, beside the limit; who gets a core |
 | [large-hunts](large-hunts.md) | Indexing gives way, the last reads go twice, and why no work is stolen |
@@ -158,6 +166,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [routing-alerts](routing-alerts.md), [triage](triage.md), [listing-alerts](listing-alerts.md) | Routes and dedup; assigning and closing; finding a period's alerts |
 | [rules-from-git](rules-from-git.md) | Syncing a folder of rules, and samples |
 | [alerts-at-the-peak](alerts-at-the-peak.md), [large-estate](large-estate.md) | Dispatch, stripes, zones and slow links; an earlier build on 36 machines |
+| [one-core-machines](one-core-machines.md) | The peak, a scan on 1,000 workers and the promise check on 240 to 262 one-core machines |
 | [alert-ids](alert-ids.md) | Finding an alert by its ID |
 | [watched-lists](watched-lists.md) | One alert for each line and indicator, between indexing and hunts; 5 million entries |
 | [lists-read-as-what-they-are](lists-read-as-what-they-are.md) | Strict readers for stored lists, and each row as a statement of its own |

@@ -8,6 +8,13 @@ use std::process::Command;
 
 const FIRST_PORT: usize = 10_000;
 const PORTS_PER_SCRIPT: usize = 100;
+/// These have no script. Their entries in the journal name their tests.
+const WITH_TESTS_ELSEWHERE: &[&str] = &[
+    "copytruncate_under_replace_dates_lines_anew",
+    "hunt_alerts_twice_on_trimmed_copy",
+    "versions_read_late_double_moved_object",
+    "restore_changes_ids_of_undated_scheduled_alerts",
+];
 
 fn script_of(test: &str) -> &str {
     test.trim_start_matches("known_issue_")
@@ -29,7 +36,9 @@ fn assert_mended(test: &str) {
 fn the_readme_has_a_line_for_each_of_these_and_no_other() {
     let (_, section) = include_str!("../../../README.md").split_once("## Known issues").unwrap();
     let listed = section.split("(journal/bugs/").skip(1).map(|rest| rest.split_once(".md)").unwrap().0);
-    assert_eq!(Vec::from_iter(listed), Vec::from_iter(TESTS.iter().map(|it| script_of(it))));
+    let (elsewhere, here): (Vec<_>, Vec<_>) = listed.partition(|it| WITH_TESTS_ELSEWHERE.contains(it));
+    assert_eq!(here, Vec::from_iter(TESTS.iter().map(|it| script_of(it))));
+    assert_eq!(elsewhere.len(), WITH_TESTS_ELSEWHERE.len());
 }
 
 macro_rules! expected_to_fail {
@@ -46,76 +55,32 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    known_issue_growing_object_leaves_false_gap,
     known_issue_reindex_passes_over_lost_counted_matches,
-    known_issue_fast_clock_deletes_jobs,
-    known_issue_fast_nodes_exception_outlasts_its_end,
     known_issue_append_blob_made_anew_leaves_no_gap,
-    known_issue_blob_with_equal_etag_is_lost_without_gap,
     known_issue_flow_log_replaced_before_its_fetch_leaves_no_gap,
-    known_issue_line_cut_from_large_waiting_log_leaves_no_gap,
-    known_issue_new_event_with_old_bytes_never_pages,
     known_issue_new_log_after_source_is_added_again_is_not_counted,
     known_issue_replica_with_an_old_date_never_pages,
-    known_issue_state_that_returns_raises_no_alert,
-    known_issue_finished_jobs_fail_when_run_again_together,
-    known_issue_two_flood_alerts_share_an_id,
-    known_issue_subsearch_gap_names_the_wrong_times,
-    known_issue_blob_that_is_put_back_shows_twice,
     known_issue_blob_with_new_metadata_is_lost_and_pages,
     known_issue_copied_table_doubles_its_rows,
-    known_issue_denial_keeps_wrong_encoding_in_silence,
-    known_issue_old_file_date_ends_backfill_gap,
     known_issue_write_to_empty_mount_point_ends_a_gap,
-    known_issue_ipv6_after_interface_name_is_missed,
-    known_issue_listed_file_name_is_sought_as_a_domain,
-    known_issue_erased_object_returns_when_sources_are_joined,
     known_issue_restore_pages_again_after_new_zone,
     known_issue_mixed_releases_give_counts_of_neither,
     known_issue_upgrade_alerts_again_on_lines_joined_at_cr,
     known_issue_upgrade_pages_for_a_burst_of_long_ago,
-    known_issue_exception_shows_audit_log_to_readers,
-    known_issue_job_keeps_lines_that_moved_to_another_source,
-    known_issue_misplaced_google_key_is_shown_to_readers,
-    known_issue_revoked_admins_backup_goes_on,
-    known_issue_revoking_by_secret_records_live_token,
-    known_issue_stand_in_shows_hidden_alert_to_limited_token,
-    known_issue_later_page_shows_erased_line,
-    known_issue_fast_nodes_token_outlives_its_expiry,
-    known_issue_erased_alert_stays_after_restore_in_place,
-    known_issue_erased_line_stays_in_scheduled_alert,
-    known_issue_restore_keeps_external_id_in_index,
     known_issue_blob_with_revoked_key_waits_for_ever,
     known_issue_denied_segment_keeps_sound_ones_unmerged,
     known_issue_flood_in_growing_log_never_ends_hunt,
     known_issue_line_that_meets_many_rules_exhausts_node,
     known_issue_line_with_many_indicators_exhausts_node,
-    known_issue_many_known_values_stall_first_sightings,
     known_issue_object_with_many_headers_waits_for_ever,
     known_issue_paused_node_delays_later_retro_hunts,
     known_issue_restore_copies_traces_one_by_one,
     known_issue_waiting_source_stops_shared_queue,
     known_issue_backups_stop_after_many_restarts,
-    known_issue_copied_trial_takes_the_originals_backup_place,
-    known_issue_restore_changes_ids_of_first_sightings,
     known_issue_feed_cut_at_a_line_end_drops_indicators,
     known_issue_next_log_with_equal_lines_loses_them,
     known_issue_undated_log_that_repeats_itself_never_alerts_again,
-    known_issue_reindex_forgives_unlisted_version,
-    known_issue_context_of_header_shows_another_file,
-    known_issue_mcp_says_silent_rule_can_fire,
-    known_issue_pages_pass_the_querys_own_limit,
-    known_issue_flow_log_doubles_in_its_new_source,
-    known_issue_versions_read_late_double_moved_object,
     known_issue_fieldsummary_omits_long_names,
-    known_issue_folded_subject_in_syslog_is_not_joined,
-    known_issue_hunt_alerts_twice_on_trimmed_copy,
-    known_issue_copytruncate_under_replace_dates_lines_anew,
-    known_issue_restore_changes_ids_of_undated_scheduled_alerts,
-    known_issue_id_token_of_other_issuer_spelling_gives_session,
-    known_issue_rule_test_tells_hidden_exception,
-    known_issue_split_source_names_its_parent_to_limited_token,
-    known_issue_line_end_in_field_name_forges_summary,
     known_issue_rotten_object_waits_for_ever,
     known_issue_address_in_user_information_is_never_read,
     known_issue_job_cannot_be_cancelled_without_audit_log,
@@ -135,11 +100,7 @@ expected_to_fail! {
     known_issue_lost_copy_is_not_rebuilt_from_kept_version,
     known_issue_small_files_are_over_scan_limit,
     known_issue_hung_source_holds_every_node,
-    known_issue_backup_drops_lost_trace_and_says_whole,
-    known_issue_backup_of_all_segments_says_whole_without_them,
     known_issue_kill_leaves_objects_in_cold_storage,
-    known_issue_one_lost_trace_refuses_whole_restore,
-    known_issue_restore_writes_back_logs_of_a_removed_source,
     known_issue_timer_breaks_a_trial_restore,
     known_issue_export_has_no_format,
     known_issue_timer_deletes_the_way_back_from_upgrade,
