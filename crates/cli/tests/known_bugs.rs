@@ -63,7 +63,6 @@ expected_to_fail! {
     known_issue_blob_with_new_metadata_is_lost_and_pages,
     known_issue_copied_table_doubles_its_rows,
     known_issue_write_to_empty_mount_point_ends_a_gap,
-    known_issue_restore_pages_again_after_new_zone,
     known_issue_mixed_releases_give_counts_of_neither,
     known_issue_upgrade_alerts_again_on_lines_joined_at_cr,
     known_issue_upgrade_pages_for_a_burst_of_long_ago,
