@@ -57,7 +57,9 @@ fn closing(end: &[u8]) -> &[u8] {
 /// Whether a text is whole JSON if it is cut back and closed, so that it has this size.
 fn is_whole_at(size: u64, text: &mut dyn Read, closing: &[u8]) -> bool {
     let cut = text.take(size.saturating_sub(closing.len() as u64)).chain(closing);
-    serde_json::Deserializer::from_reader(BufReader::new(cut)).into_iter::<IgnoredAny>().all(|it| it.is_ok())
+    let values = serde_json::Deserializer::from_reader(BufReader::new(cut)).into_iter::<IgnoredAny>();
+    // A list is the only value of its text.
+    values.enumerate().all(|(at, it)| it.is_ok() && (at == 0 || closing.is_empty()))
 }
 
 /// Whether the object, with fewer of its records, would have had this size. `None` if it has changed.
