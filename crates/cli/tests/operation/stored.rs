@@ -38,7 +38,8 @@ impl Site {
     pub async fn at(time: jiff::Timestamp) -> Self {
         let scratch = tempfile::tempdir().unwrap();
         let clock_ahead = time.duration_since(jiff::Timestamp::now()).as_secs();
-        let args = Args { clock_ahead, ..Args::local(scratch.path().join("store")) };
+        // The fixtures' ledgers have such ETags, and with any others their logs would look overwritten.
+        let args = Args { clock_ahead, opaque_etags: true, ..Args::local(scratch.path().join("store")) };
         Self { server: Server::start(args).await.unwrap(), scratch }
     }
 

@@ -41,11 +41,12 @@ pub struct Disk {
     /// Held, by a name's hash, while its file and its index entry may disagree.
     locks: Vec<RwLock<()>>,
     clock_ahead: jiff::SignedDuration,
+    opaque_etags: bool,
     _sole_owner: File,
 }
 
 impl Disk {
-    pub fn open(root: &Path, clock_ahead_seconds: i64) -> anyhow::Result<Disk> {
+    pub fn open(root: &Path, clock_ahead_seconds: i64, opaque_etags: bool) -> anyhow::Result<Disk> {
         let (directory, staging) = (root.join("objects"), root.join("staging"));
         fs::create_dir_all(&directory)?;
         fs::create_dir_all(&staging)?;
@@ -63,7 +64,7 @@ impl Disk {
         let objects = RwLock::new(objects.collect::<anyhow::Result<_>>()?);
         let locks = (0..4096).map(|_| RwLock::new(())).collect();
         let clock_ahead = jiff::SignedDuration::from_secs(clock_ahead_seconds);
-        Ok(Disk { directory, staging, objects, locks, clock_ahead, _sole_owner: sole_owner })
+        Ok(Disk { directory, staging, objects, locks, clock_ahead, opaque_etags, _sole_owner: sole_owner })
     }
 
     pub fn now(&self) -> jiff::Timestamp {
@@ -152,7 +153,7 @@ impl Disk {
         chunks: impl Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<(NamedTempFile, Meta)> {
         let mut file = NamedTempFile::new_in(&self.staging)?;
-        let (mut hasher, mut md5, mut size) = (Xxh3::new(), Some(Md5::new()), 0);
+        let (mut hasher, mut md5, mut size) = (Xxh3::new(), (!self.opaque_etags).then(Md5::new), 0);
         for chunk in chunks {
             let chunk = chunk?;
             hasher.update(&chunk);

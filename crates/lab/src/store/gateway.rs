@@ -44,7 +44,11 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn open(args: super::Args) -> anyhow::Result<Gateway> {
-        let shards = Arc::new(Shards::new(args.shards, args.shard, Disk::open(&args.dir, args.clock_ahead)?));
+        let shards = Arc::new(Shards::new(
+            args.shards,
+            args.shard,
+            Disk::open(&args.dir, args.clock_ahead, args.opaque_etags)?,
+        ));
         for (bucket, directory) in &args.preload {
             shards.disk.preload(bucket, directory, |key| args.shard.is_none() || shards.owns(key))?;
         }

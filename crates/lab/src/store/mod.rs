@@ -70,6 +70,9 @@ pub struct Args {
     /// Date new objects and replies so far ahead of this machine's clock; behind, if negative
     #[arg(long, default_value_t = 0, allow_negative_numbers = true, value_name = "SECONDS")]
     pub clock_ahead: i64,
+    /// Give no object its MD5 as ETag, as under KMS
+    #[arg(long)]
+    pub opaque_etags: bool,
     /// Hold nothing, and put the latency, faults and counters before this other server, such as Azurite
     #[arg(long, value_name = "URL", conflicts_with_all = ["shards", "preload"])]
     pub upstream: Option<String>,
@@ -92,6 +95,7 @@ impl Args {
             tls_key: None,
             tls_authority: None,
             clock_ahead: 0,
+            opaque_etags: false,
             upstream: None,
             faults: Faults::default(),
         }
