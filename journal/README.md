@@ -212,6 +212,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [strict-promise-check](strict-promise-check.md) | Six ways in which the independent check had been loosened, and its own mistakes |
 | [upgrade-from-format-6](upgrade-from-format-6.md) | Fixtures that do not age, mixed clusters with the real 0.5.0, and what the upgrade fetches |
 | [second-reading-of-format-7](second-reading-of-format-7.md) | Whether the tests and judges that changed after 0.5.0 are as strict |
+| [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md) | The promise check on the work for the large estate, and the tests whose demands changed |
 | [cost-of-format-7](cost-of-format-7.md) | What the fixes cost at the peak |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |

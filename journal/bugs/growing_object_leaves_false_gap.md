@@ -10,10 +10,12 @@
 - Since format 7, each overwrite in a bucket without versions asked for a listing of versions between the listing and the fetch. That widened the race, which is why it showed more often.
 - If the next version was overwritten too while it was asked for the proof, that failed read counted as "no", and a gap was recorded until a later search ended it.
 
-**Fix.** An overwrite no longer asks for versions where none are known, since its read tells as much. The proof goes on to the next version when one changes under it, up to eight times. The stand-in now gives objects of up to 256 KiB their MD5, as S3 does. **That change of the stand-in is what ends the gap in the case that showed it.**
+**It is narrowed, and stands.** An overwrite no longer asks for versions where none are known, since its read tells as much. The proof goes on to the next version when one changes under it, up to eight times. The stand-in now gives objects of up to 256 KiB their MD5, as S3 does. **That change of the stand-in is what ends the gap in the case that showed it.**
 
 **What stands.** Under KMS, in Azure, or if the object is compressed, a version that no node fetched looks the same whether it grew or was replaced, and stays a gap. `an_unfetched_gzip_or_kms_object_is_a_gap_whether_it_grows_or_is_replaced_by_a_longer_one` runs both histories. To take the later version in its place would be a silent loss.
 
-**Test.** `an_object_that_grows_just_before_its_fetches_is_never_a_failed_file`.
+A second tester (a model) counted 2 to 7 failed versions in about 123 writes of gzip objects, and of plain ones without an MD5, both before and after the change.
+
+**Test.** `an_object_that_grows_just_before_its_fetches_is_never_a_failed_file`. `known_issue_an_object_under_kms_that_grows_is_never_a_failed_file` is expected to fail.
 
 **Cost.** One more HEAD request for each version that really is lost.

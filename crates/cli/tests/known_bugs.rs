@@ -10,6 +10,7 @@ const FIRST_PORT: usize = 10_000;
 const PORTS_PER_SCRIPT: usize = 100;
 /// These have no script. Their entries in the journal name their tests.
 const WITH_TESTS_ELSEWHERE: &[&str] = &[
+    "growing_object_leaves_false_gap",
     "copytruncate_under_replace_dates_lines_anew",
     "hunt_alerts_twice_on_trimmed_copy",
     "versions_read_late_double_moved_object",

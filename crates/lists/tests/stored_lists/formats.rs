@@ -269,6 +269,12 @@ async fn a_column_of_victims_gives_no_indicators_in_silence() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known issue: a column of nothing but names is taken whatever its title"]
+async fn known_issue_a_column_of_victims_gives_no_indicators() {
+    assert_eq!(read(&table(), "ip,VictimName\n203.0.113.9,d.example\n").await.0, "203.0.113.9");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_word_above_addresses_is_not_lost() {
     assert_right_or_named(&table(), "mimikatz\n203.0.113.50\n", "203.0.113.50¦mimikatz").await;
 }

@@ -48,8 +48,19 @@ impl Log {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn an_object_that_grows_just_before_its_fetches_is_never_a_failed_file() {
+    assert_growth_is_no_gap(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: only an MD5 can prove that an unfetched version has grown"]
+async fn known_issue_an_object_under_kms_that_grows_is_never_a_failed_file() {
+    assert_growth_is_no_gap(true).await;
+}
+
+async fn assert_growth_is_no_gap(opaque_etags: bool) {
     let scratch = tempfile::tempdir().unwrap();
-    let server = Server::start(store::Args::local(scratch.path().into())).await.unwrap();
+    let args = store::Args { opaque_etags, ..store::Args::local(scratch.path().into()) };
+    let server = Server::start(args).await.unwrap();
     let bucket = bucket(&server.endpoint(), "logs").unwrap();
     let log =
         Log { bucket, lines: 0, raced_fetches: 0, raced_proofs: 0, listings: 0, listings_of_versions: 0 };
