@@ -50,6 +50,7 @@ Two nodes ran at once on the same four cores, with the same files.
 | The runtime | 7.1 | 6.9 |
 | Eight small hunts, 4.5 s apart on an idle node: median ms | 33 | 26 |
 | Private memory, MB: idle; after indexing 600 MB | 6; 267 | 21; 312 |
+| The peak while saving 512 MiB of rules, whose strings leave the ends of their blocks unused, MiB | 630 | 870 |
 
 The pass alone gains 3.5%, and the watched lists' filter and fewer page faults give the rest. The slow first hunt that had turned them off did not show, but it depends on whether the host has backed the memory, so it may elsewhere.
 Workers still have none. We thought of giving them only to indexing threads, through an arena of their own. That takes five unsafe calls and an arena of a fixed size, and was not built.

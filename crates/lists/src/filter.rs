@@ -4,6 +4,7 @@
 //! It is small, so that they are few. The second is large, so that the parts' tables are seldom asked in vain.
 
 use crate::part::{EVERY_BLOCK, share_of};
+use crate::prefetch::prefetch;
 
 /// Of both filters together. One absent trigger in some 20,000 passes.
 const TRIGGERS_PER_WORD: usize = 2;
@@ -73,21 +74,6 @@ impl<const BITS: u32, const SALT: u64> Bloom<BITS, SALT> {
             }
         }
         passed
-    }
-}
-
-/// A plain read holds up what follows it, so that fewer than half as many misses overlap. See journal/matching-for-the-estate.md.
-#[inline(always)]
-pub(crate) fn prefetch<T: Copy>(value: &T) {
-    cfg_select! {
-        target_arch = "x86_64" => {
-            use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-            // SAFETY: every such processor has SSE, and the instruction has no effect but on the cache.
-            unsafe { _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast()) }
-        }
-        _ => {
-            std::hint::black_box(*value);
-        }
     }
 }
 

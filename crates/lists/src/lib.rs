@@ -16,6 +16,7 @@ mod list;
 mod members;
 mod old_lines;
 mod part;
+mod prefetch;
 mod progress;
 mod turns;
 mod update;

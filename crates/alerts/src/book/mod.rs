@@ -10,7 +10,7 @@ mod sync;
 mod with_lists;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -172,6 +172,8 @@ struct Newest {
     version: Option<Seq>,
     blob: Option<ObjectId>,
     edition: Arc<Edition>,
+    /// The one that this node is saving, with its bytes. Others may see its commit before the saver does.
+    saving: Option<(Bytes, Weak<Edition>)>,
 }
 
 impl Newest {
@@ -306,7 +308,11 @@ impl RuleBook {
             if !newest.is_of(register) {
                 let (bytes, earlier) =
                     (copies::read(&self.0.backend, register).await?, newest.edition.clone());
-                newest.edition = Arc::new(compute(move || Edition::read(&bytes, &earlier)).await??);
+                newest.edition = match newest.saving.take_if(|it| it.0 == bytes).and_then(|it| it.1.upgrade())
+                {
+                    Some(own) => own,
+                    None => Arc::new(compute(move || Edition::read(&bytes, &earlier)).await??),
+                };
             }
             (newest.version, newest.blob) = (Some(register.version), register.blobs.first().copied());
         }
@@ -355,7 +361,7 @@ impl RuleBook {
             let (bytes, edition) = compute(move || {
                 let edition =
                     next.succeeding((&before, expected.unwrap_or_default()), point, ending, counted_through);
-                (edition.to_bytes().into(), Arc::new(edition))
+                (Bytes::from(edition.to_bytes()), Arc::new(edition))
             })
             .await?;
             others.extend(crate::schedules::registers_for(
@@ -365,10 +371,11 @@ impl RuleBook {
                 backend.catalog.format(),
             ));
             others.extend(crate::sighted::registers_for(&edition.set, &backend.catalog.latest()));
+            self.0.newest.lock().await.saving = Some((bytes.clone(), Arc::downgrade(&edition)));
             if let Some((version, blob)) = copies::write(backend, bytes, expected, others).await? {
                 let mut newest = self.0.newest.lock().await;
                 if Some(version) > newest.version {
-                    *newest = Newest { version: Some(version), blob: Some(blob), edition };
+                    *newest = Newest { version: Some(version), blob: Some(blob), edition, saving: None };
                 }
                 return Ok(answer);
             }

@@ -12,7 +12,7 @@ use spoor_segment::{Prefixes, Triggers};
 use crate::blobs::{decode, encode};
 use crate::entry::Entry;
 use crate::error::Result;
-use crate::filter::prefetch;
+use crate::prefetch::prefetch;
 
 /// The trigger of the entries that the index cannot narrow.
 pub(crate) const EVERY_BLOCK: u64 = 0;
