@@ -92,3 +92,7 @@ One oddity did no harm. Both times that a paused leader woke, it logged that eve
 
 - We expected the faults to break it, and they cost almost nothing. A constant that had been chosen for 36 machines did.
 - We thought that enough machines would give a scan a thousand workers. The peak's scans of 8 GB used 240 to 300.
+
+## The question after the fix
+
+We first tried the fix on the large estate's machines, as 252 nodes that were each pinned to a core. The old build did not collapse there, so that says nothing of the fix. Whether the peak is sound on real one-core machines takes the 240 again.
