@@ -109,3 +109,51 @@ S3 would serve one object far faster than one tunnel does, so the stall may neve
 
 Indexing costs less than in 0.5.0, the catalog's head is bounded, and hunts no longer wait for a lost keeper. Each was measured by itself on one machine. Whether the whole peak now fits in 144 cores, with a zone or without,
 cannot show there, since indexing 3.5 GB a second takes twice that machine. So the 36 run again, with the old and the new build in turn.
+
+## At f30defc1
+
+The load and the set-up were those of 0.5.0, but the landers had gateways of their own and eight vCPUs, and the shard with the catalog's head had eight. The processors lacked AVX-512, and huge pages were given on request.
+So these figures are not comparable with those above: **the old build, fcf80d82, is already far quicker here.** It and the new one ran in turn on one index, which grew by 252 GB a run. A run has 64 s of hunts, and those with a slow store 32.
+
+| Seconds, at the p99 unless said | Old | New | Old | New | Target |
+|---|--:|--:|--:|--:|--:|
+| First-time hunts of up to 2,000 lines | 1.05 | **0.95** | 0.99 | **0.97** | 1 |
+| Their p50 | 0.24 | 0.23 | 0.24 | 0.23 | |
+| Of 10,000 lines, the slowest of about 60 | 2.1 | **1.6** | 1.4 | **1.9** | 3 |
+| Landing to delivered alert | 6.2 | **5.04** | 7.2 | **5.5** | 5 |
+| Its p50 | 2.4 | 1.9 | 2.5 | 1.9 | |
+| The slowest sweep | 47 | **15** | 37 | **16** | 30 |
+| A scan, at the median | 12 | 9.9 | 16 | 8.4 | |
+| Requests if absent, between bursts: p50, p99 | 46, 91 | 45, 87 | 45, 92 | 43, 97 | 40, 100 |
+| Indexing, MB a CPU-second | 48.4 | **62.5** | 47.6 | **63.5** | 1.5 times |
+| Idle cores | 12% | 20% | 12% | 21% | |
+| Of the nodes' time: indexing | 56% | 50% | 59% | 49% | |
+| Hunts | 13% | 13% | 12% | 12% | |
+| The runtime | 13% | 14% | 13% | 13% | |
+| Merges | 9% | 11% | 9% | 11% | |
+| Scans and sweeps | 9% | 14% | 7% | 14% | |
+| GB landed a second | 3.43 | 3.46 | 3.45 | 3.43 | 3.5 |
+| Store late on reads, ms | 4.5 | 4.3 | 3.2 | 3.5 | 5 |
+
+| The new build, one run each: p99, s | Up to 2,000 lines | More | Alerts | Slowest sweep | Requests if absent: p50, p99 |
+|---|--:|--:|--:|--:|--:|
+| During 20 s without the leader's zone; targets 2, 6 and 10 | **2.2** | 2.8 | **15** | 28 | 38, 90 |
+| Gateways held to one core, so the store is 23 ms late | 1.8 | 3.0 | 6.2 | 21 | 33, 71 |
+| Every request takes 150 ms, and 1% stall for seconds | 2.1 | 4.4 | 8.5 | 34 | 26, 89 |
+
+In all these runs every answer was right, none was refused or partial, and no alert was missing. The catalog never stalled. The old build was not run without a zone or with a slow store.
+
+**Met:** both sizes of hunt, the small ones narrowly; the sweep; and the slow store, where an absent hunt makes no more requests than in calm. Hunts are no quicker than the old build's beyond the spread between runs.
+
+### What is still missed
+
+- **Alerts, by up to half a second.** No file queues any more. The slowest 1% spend 3.5 s in indexing, and 0.8 to 1.1 s in uploading through the tunnels. Only quicker work on one large file would help.
+- **Indexing gained 1.31 times, not 1.5.** Its profile is flat: the three largest symbols have 6.6, 5.8 and 5.0% of a node's time.
+- **Alerts without a zone.** 24 machines have 96 cores, and the peak keeps about 110 busy, of which 15 are scans' and sweeps'. So files queue: the slowest 1% waited 6.2 s for a lease, and then took 4.8 s to index.
+- **Small hunts without a zone.** Those that were sent to a live node had a p99 of 1.5 s. The others first wait about 2 s for the client's balancer.
+- **An absent hunt probes about 25 loose segments** while files land, and none otherwise. That is over half of its requests, in both builds. We did not trace why the keepers leave those.
+
+### The run that measured our machines
+
+The first run, of the old build, is left out above. The shard with the catalog's head had three vCPUs and lost much of them to its host, as did one of Spoor's machines. Writes were 259 ms late.
+Small hunts had a p99 of 3.2 s and alerts 36 s, and one sweep was partial, with the code `stalled`. No answer was wrong. We moved that shard and replaced that machine.

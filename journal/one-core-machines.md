@@ -95,4 +95,38 @@ One oddity did no harm. Both times that a paused leader woke, it logged that eve
 
 ## The question after the fix
 
-We first tried the fix on the large estate's machines, as 252 nodes that were each pinned to a core. The old build did not collapse there, so that says nothing of the fix. Whether the peak is sound on real one-core machines takes the 240 again.
+We first tried the fix on the large estate's machines, as 252 nodes that were each pinned to a core. The old build did not collapse there, probably since no gateway or tunnel had to share a keeper's core, so that says nothing of the fix.
+It was even the quicker one: 0.21 and 0.85 s, against 0.24 and 1.16 s for the new build, and 0.30 and 2.3 s for that under faults. Each ran once, and the store was 5 ms late for the old build and 15 to 18 for the new. We do not know whether the new build caused that.
+Whether the peak is sound on real one-core machines takes the 240 again.
+
+## With the fix, at f30defc1
+
+The set-up, the seeds and the faults were those of the first runs, on other machines. Each row is one run of 760 hunts. Every answer was right, and no alert was missing.
+
+| Seconds | p50 | p99 | Before | Target | Requests if absent, mean | Alerts: p50, p99 | Sweep, median | Store late, ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| The whole peak | 0.30 | **1.25** | 4.6 | 1 | 14 | 3.1, 9.4 | 7.6 | 6.8 |
+| With the faults | 0.27 | **2.1** | 5.4 | 2 | 17 | 3.2, 10.2 | 11 | 7.6 |
+
+| Lines found, with no fault | 0 | 20 | 1,000 | 10,000 |
+|---|--:|--:|--:|--:|
+| Hunts | 301 | 257 | 34 | 6 |
+| **The client's wait; its p99, or the slowest** | **225; 732** | **346; 903** | **712; 1,436** | **1,527; 1,720** |
+| The limit | 106 | 193 | 254 | 281 |
+| Routers answered | 87; 354 | 97; 460 | 141 | 174 |
+| Pages and rows read: half of the machines, 90%, the last | 179; 702 | 283; 793 | 391, 446, 648 | 603, 831, 1,391 |
+| Logs read and matched: the same | | 335; 877 | 429, 484, 692 | 787, 947, 1,474 |
+| Slices' time up to the 90%: computing | 6% | 9% | 10% | 23% |
+| Waiting for a core | 23% | 30% | 17% | 45% |
+| Waiting for the store | 39% | 40% | 50% | 12% |
+| Sending, or waiting for the snapshot | 32% | 20% | 15% | 18% |
+| Waiting for slots or a hedge; on disk | 0% | 1% | 8% | 0% |
+| Why the last slice was last: the store | | | 12% | 0% |
+| Waiting for a core | | | 38% | 50% |
+| A stall before its hedge, or a late start | | | 50% | 50% |
+
+The collapse is gone, and both targets are still missed.
+
+- **The p99 is the tail of large hunts.** The last machine ends 0.2 to 0.5 s after nine in ten, while 54% of all cores are idle. Its one core is busy with something else, be it indexing, the gateway or the tunnel, and the host took 7% of the time.
+- **Under the faults, 8 hunts took over 2 s,** and 8 of them had first been sent to a node that did not answer. The client's balancer needs two failed checks of a second each to move one. The hunts that were not moved had a p99 of 1.4 s.
+- The store was later than the 5 ms of a sound run. The promise check was not run again on this build.

@@ -147,3 +147,28 @@ At the median every size is now within about twice its limit, and the p99 is 1.6
 - **A line's CPU** is now the largest part of the largest hunts, and [its profile is flat](line-cost.md).
 - **Alerts** have a p99 of 5.8 to 8.0 s, against 6.8 to 11.9 before. The slowest 1% spend 3.7 s in indexing and 2.5 s in uploading through the tunnels. [Their floor](slowest-alerts.md#the-floor) is 3.7 s.
 - **Scans and sweeps** get only idle cores, and took 8 to 9 s and about 20 s.
+
+## The large estate at f30defc1
+
+[The first run of each build](large-estate.md#at-f30defc1), on the same 36 machines. These are the program's hunts, at 80 a second with bursts of 500.
+
+| Lines found | Old: 0 | 20 | 1,000 | 10,000 | New: 0 | 20 | 1,000 | 10,000 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Hunts | 2,869 | 2,433 | 275 | 84 | 2,899 | 2,524 | 249 | 59 |
+| **The client's wait; its p99** | **180; 949** | **295; 1,016** | **473; 1,762** | **638; 2,071** | **169; 890** | **280; 881** | **480; 1,407** | **625; 1,512** |
+| The limit | 106 | 193 | 254 | 281 | 106 | 193 | 254 | 281 |
+| Routers answered | 91; 513 | 95; 597 | 138 | 156 | 86; 749 | 92; 629 | 146 | 150 |
+| Pages and rows read: half of the machines, 90%, the last | 142; 791 | 234; 834 | 277, 335, 407 | 373, 415, 500 | 132; 817 | 218; 783 | 272, 337, 432 | 376, 410, 497 |
+| Logs read and matched: the same | | 280; 907 | 316, 378, 458 | 461, 530, 573 | | 266; 801 | 311, 389, 466 | 461, 507, 547 |
+| Slices' time up to the 90%: computing | 9% | 10% | 19% | 26% | 11% | 11% | 21% | 28% |
+| Waiting for a core | 14% | 16% | 20% | 20% | 16% | 16% | 19% | 19% |
+| Waiting for the store | 46% | 56% | 42% | 27% | 50% | 59% | 42% | 34% |
+| Sending, or waiting for the snapshot | 30% | 18% | 8% | 8% | 23% | 13% | 8% | 9% |
+| Waiting for slots or a hedge; on disk | 1% | 0% | 11% | 18% | 1% | 0% | 9% | 11% |
+| Why the last slice was last: the store | | | 36% | 14% | | | 34% | 19% |
+| Waiting for a core, or more computing | | | 13% | 14% | | | 13% | 6% |
+| A stall, slots, sending or a late start | | | 50% | 72% | | | 52% | 75% |
+
+At the median every size is within 1.5 to 2.2 times its limit, and a fifth of the cores are idle. The p99 of small hunts lies mostly in their first step, for which routers answer after 0.6 to 0.75 s. Hunts in a burst have a p99 of 1.2 s, and the others 0.8.
+
+[Hundreds of one-core machines](one-core-machines.md) have tables of their own.
