@@ -45,6 +45,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [csv-and-syslog](csv-and-syslog.md) | Our parsers against csv-core and syslog_loose |
 | [indexing-under-rules](indexing-under-rules.md) | Plans for each schema, and other savings under all Sigma rules |
 | [runs-of-records](runs-of-records.md) | What each part of indexing costs on the large estate; one step for many records; huge pages |
+| [cost-of-the-speed-work](cost-of-the-speed-work.md) | The calm peak and one node's share of the estate, beside 0.5.0 |
 | [parsing-for-the-estate](parsing-for-the-estate.md) | Dating a record once, turning absent names away, and what is left of reading's cost |
 | [matching-for-the-estate](matching-for-the-estate.md) | Rules and watched lists on the large estate |
 | [splits](splits.md) | Handing a kind's files over to its new source |

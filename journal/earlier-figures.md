@@ -284,3 +284,27 @@ spoor-lab peak year --size 16GB --seed 3305 --nodes 5 --node-cores 0-19 --store-
 | That index, % of the logs | 8.2 | 8.7 | |
 
 The draw favoured the new build's p99: its runs had 15 to 18 hunts of 10,000 lines, and 0.4.0's had 20 to 24.
+
+## Before 0.5.0
+
+Five nodes of four cores on one idle machine take their share of the files, and all of the searches. Each run has 2,040 hunts. Every answer was right, and no alert was missing.
+
+```
+spoor-lab peak year --size 16GB --seed 3401 --nodes 5 --node-cores 0-19 --store-cores 20-27 --rules SIGMA --seconds 160
+```
+
+`74140635`, which was [never released](unreleased-work.md), and `a139b57e` ran in turn, with the same hunts. In their first runs the host took some of the processors, and the store was late.
+0.4.0's runs are of [another day and seed](#beside-040).
+
+| Seconds | 0.4.0 | `74140635` | `a139b57e` | Target |
+|---|--:|--:|--:|--:|
+| All hunts: p50 | 0.37, 0.36, 0.36 | 0.19, 0.19, 0.19 | 0.19, 0.18, 0.18 | 0.18 |
+| The same: p99 | 2.27, 1.87, 2.31 | 1.41, 0.94, 0.95 | 0.80, 0.61, 0.67 | 0.7 |
+| 10,000 lines of an IPv4 address: p50 of four or five. For 0.4.0, of all kinds | 2.8, 2.2, 2.5 | 1.9, 1.6, 1.9 | 0.98, 0.73, 0.78 | 1.0 |
+| Their CPU, ms a line | 0.59, 0.54, 0.59 | 0.55, 0.54, 0.45 | 0.48, 0.45, 0.42 | 0.35 |
+| Requests when nothing is found | 77, 73, 73 | 21, 22, 20 | 7, 6, 6 | 20 |
+| Landing to delivered alert: p99 | 19.7, 15.2, 10.5 | 5.1, 5.0, 3.6 | 4.5, 5.3, 4.1 | 4 |
+| A scan: p50 | 3.0–4.1 | 3.4, 3.2, 2.8 | 4.7, 3.7, 3.2 | |
+| A sweep: p50 | 6.4–7.9 | 8.3, 6.5, 6.1 | 12.5, 9.9, 7.5 | |
+
+Scans and sweeps are slower, since they yield their cores to hunts and indexing. At `1273847e`, indexing under all Sigma rules ran at 49 to 51 MB a CPU-second, as 0.4.0's does, against a target of 64. That index of 2 GB was 8.7% of its logs.

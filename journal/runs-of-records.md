@@ -79,6 +79,10 @@ Profile-guided optimisation gains twice what it [once did](indexing-speed.md#aft
 
 **A wrong guess.** A tenth of the summaries' samples lay on one load, so we expected overlapping those loads to save a quarter of their time. The second loop cost what it saved.
 
+## All together
+
+With the work on parsing and matching, indexing gained 1.31 times [on the estate's machines](large-estate.md#at-f30defc1), and 1.34 [on one node beside 0.5.0](cost-of-the-speed-work.md). **The aim of 1.5 is missed.** What is left is as flat as before.
+
 ## Also noticed
 
 When files wait for a lease, discovery fetches and inflates each once more, to know it if it is overwritten. Two starved nodes spent 4.5% of their time on that. So a queue of files feeds itself a little. It is needed against false gaps, and stays.
