@@ -66,3 +66,10 @@ pub struct Failure {
     pub at: Timestamp,
     pub message: String,
 }
+
+impl AlertsError {
+    /// Says where the damage is.
+    pub(crate) fn in_object(self, key: String) -> Self {
+        if let Self::Damaged(cause) = self { Self::Damaged(format!("{key}: {cause}")) } else { self }
+    }
+}

@@ -35,14 +35,12 @@ impl Account {
         let Section { rule, entries, .. } = section;
         let texts = rule.tags.iter().chain(&rule.author).chain([&rule.title]);
         let of_rule: usize = texts.map(|it| BYTES_PER_TEXT + it.len()).sum();
-        let of_alerts: usize = entries
-            .iter()
-            .map(|it| BYTES_PER_ALERT + it.raw.len() + it.file.len() + it.counted.listed_bytes())
-            .sum();
-        self.take(COPIES_OF_RULE * of_rule + of_alerts)
+        let of_alerts: usize =
+            entries.iter().map(|it| BYTES_PER_ALERT + it.file.len() + it.counted.listed_bytes()).sum();
+        self.take(COPIES_OF_RULE * of_rule + of_alerts + section.text_bytes())
     }
 
-    fn take(&self, bytes: usize) -> Result<Held> {
+    pub fn take(&self, bytes: usize) -> Result<Held> {
         let (total, hold) = &mut *self.0.lock();
         if !hold(*total + bytes) {
             let advice = "the node has no memory left for listing alerts; finish or close other listings";

@@ -24,6 +24,7 @@ mod listing;
 mod lookup;
 mod noise;
 mod patience;
+mod read_ahead;
 mod retention;
 mod revising;
 mod schedules;
@@ -48,7 +49,7 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 pub use self::stored::StoreClock;
 pub use crate::batch::{
-    Batch, BatchWriter, Ceded, Claim, Flood, FormerNames, FoundLine, Lineage, Listing, MatchedLine,
+    Batch, BatchWriter, Ceded, Claim, Flood, FormerNames, FoundLine, LineText, Lineage, Listing, MatchedLine,
     MatchedText, Numbering, Part, PeriodAnswer, Recorded, log_of, rule_hash,
 };
 pub use crate::book::{

@@ -3,27 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::stream::{BoxStream, Stream, TryReadyChunksError};
+use futures::stream::{BoxStream, Stream};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Catalog, RecordedBatch, Snapshot};
 use spoor_model::{Level, SourceId, TimeRange, Timestamp};
 use spoor_rules::{EVERY_SOURCE, Window};
 
-use crate::batch::{Counted, Entry, Place, RuleKey, Section, SectionRef, overlaps, sections_of};
+use crate::batch::{Counted, Entry, LineText, Place, RuleKey, Section, SectionRef, overlaps, sections_of};
 use crate::destination::Stored;
 use crate::destination::former::{FormerDelivery, FormerDestination};
 use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
 use crate::held::Account;
+use crate::read_ahead::read_ahead;
 use crate::spans::{self, Sought};
-use crate::stored::{Backend, run_apart};
+use crate::stored::Backend;
 use crate::triage::{Reader, Reason, State, Status, Touches, TriageEvent};
 use crate::{DeliveryState, RuleBook};
-
-/// A group is one large section, or several small ones: steady indexing leaves only a few alerts in each.
-const GROUPS_AHEAD: usize = 8;
-const SMALL_SECTIONS_IN_GROUP: usize = 8;
 
 /// The default is every alert, in the order recorded.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,7 +90,7 @@ pub struct ListedAlert {
     pub time_guessed: bool,
     pub recorded_at: Timestamp,
     pub historical: bool,
-    pub raw: String,
+    pub raw: LineText,
     /// What a counting rule found. The line is one of the window's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window: Option<Window>,
@@ -425,25 +422,9 @@ pub(crate) async fn list(
     }
     let picker = selection.clone();
     let sections = sections.try_filter(move |section| future::ready(picker.wants(section)));
-    Ok(with_triage(sections.boxed(), triage, selection.clone())
-        .try_ready_chunks(SMALL_SECTIONS_IN_GROUP)
-        .map_err(|TryReadyChunksError(_, error)| error)
-        .map_ok(|sections: Vec<Triaged>| stream::iter(into_groups(&sections)).map(Result::Ok))
-        .try_flatten()
-        .map_ok(move |group: Vec<Triaged>| {
-            future::try_join_all(group.into_iter().map(|(it, touches)| {
-                let (backend, account) = (backend_for(it.place.batch), account.clone());
-                let book = book.clone();
-                run_apart(async move {
-                    let hold = move |section| Result::Ok((account.hold(&section)?, section));
-                    let (held, section) = it.read_or_stand_in(&backend, &book).await?.keep(hold).await??;
-                    Result::Ok((held, it, section, touches))
-                })
-            }))
-        })
-        .try_buffered(GROUPS_AHEAD)
-        .map_ok(|group| stream::iter(group).map(Result::Ok))
-        .try_flatten()
+    let sections = with_triage(sections.boxed(), triage, selection.clone());
+    let sections = sections.map_ok(move |(at, touches)| (backend_for(at.place.batch), at, touches));
+    Ok(read_ahead(sections, book, account)
         .map_ok(move |(held, at, section, touches)| {
             stream::iter(selection.alerts(at, section, touches.as_ref())).map(move |alert| {
                 let _until_the_last = &held;
@@ -480,10 +461,6 @@ fn with_triage(
         }
         Ok(None)
     })
-}
-
-fn into_groups(sections: &[Triaged]) -> Vec<Vec<Triaged>> {
-    sections.chunk_by(|a, b| a.0.is_small() && b.0.is_small()).map(<[_]>::to_vec).collect()
 }
 
 fn following(catalog: Catalog, after: AlertPosition) -> BoxStream<'static, Result<RecordedBatch>> {

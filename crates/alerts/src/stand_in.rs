@@ -66,7 +66,7 @@ impl SectionRef {
             file: String::new(),
             record: 0,
             time: self.recorded_at,
-            raw: format!("{error}. A backtest of the rule finds the line."),
+            raw: format!("{error}. A backtest of the rule finds the line.").into(),
             tallies: Vec::new(),
             counted: Counted::Nothing,
         };

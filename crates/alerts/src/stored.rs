@@ -44,16 +44,24 @@ pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 
 /// For objects: one zstd frame, with a checksum.
 pub(crate) fn pack(value: &impl Serialize) -> Vec<u8> {
+    compress(&encode(value))
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
+    decode(&inflate(frame)?)
+}
+
+pub(crate) fn compress(bytes: &[u8]) -> Vec<u8> {
     let compress = || {
         let mut compressor = zstd::bulk::Compressor::new(ZSTD_LEVEL)?;
         compressor.include_checksum(true)?;
-        compressor.compress(&encode(value))
+        compressor.compress(bytes)
     };
     compress().expect("compressing in memory cannot fail")
 }
 
-pub(crate) fn unpack<T: DeserializeOwned>(frame: &[u8]) -> Result<T> {
-    decode(&zstd::decode_all(frame).map_err(|error| AlertsError::Damaged(error.to_string()))?)
+pub(crate) fn inflate(frame: &[u8]) -> Result<Vec<u8>> {
+    zstd::decode_all(frame).map_err(|error| AlertsError::Damaged(error.to_string()))
 }
 
 /// Keeps long computations off the threads that serve requests.
@@ -215,10 +223,7 @@ impl Backend {
         id: ObjectId,
         range: Option<Range<u64>>,
     ) -> Result<T> {
-        unpack(&self.read_once(kind, id, range).await?).map_err(|error| match error {
-            AlertsError::Damaged(cause) => AlertsError::Damaged(format!("{}: {cause}", id.key(kind))),
-            error => error,
-        })
+        unpack(&self.read_once(kind, id, range).await?).map_err(|error| error.in_object(id.key(kind)))
     }
 
     pub async fn upload(&self, kind: ObjectKind, id: ObjectId, bytes: Bytes) -> Result<()> {

@@ -70,8 +70,6 @@ expected_to_fail! {
     known_issue_blob_with_revoked_key_waits_for_ever,
     known_issue_denied_segment_keeps_sound_ones_unmerged,
     known_issue_flood_in_growing_log_never_ends_hunt,
-    known_issue_line_that_meets_many_rules_exhausts_node,
-    known_issue_line_with_many_indicators_exhausts_node,
     known_issue_object_with_many_headers_waits_for_ever,
     known_issue_paused_node_delays_later_retro_hunts,
     known_issue_restore_copies_traces_one_by_one,

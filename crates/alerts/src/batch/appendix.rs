@@ -8,13 +8,16 @@ use spoor_catalog::{RecordedBatch, SIXTH};
 use spoor_model::{AlertId, ObjectId, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::layout::unpacked_bytes;
 use super::trace::{Traces, read_frame, write_frames};
-use super::{Batch, Section, SummaryEntry, Topics};
+use super::{Batch, FrameReader, Pages, SummaryEntry, Topics, decode_summary};
 use crate::error::Result;
-use crate::stored::{Backend, Trailing, compute, decode, encode, pack, unpack};
+use crate::stored::{Backend, Trailing, compute, decode, encode, pack};
 
 /// A storm's remains would hold up every commit behind them, so they get an object.
 const MATCHES_IN_CATALOG_MAX: u64 = 1_024;
+/// A batch with no more text is gone through on the thread that serves requests.
+const IN_PLACE_BYTES: usize = 256 << 10;
 
 type BySection<T> = Vec<Option<T>>;
 
@@ -25,8 +28,10 @@ pub(crate) struct Appendix {
     /// By section.
     remains: Vec<Option<Kept>>,
     /// Likewise, from format 6 on.
-    #[serde(skip_serializing_if = "Trailing::is_default")]
     pub(super) topics: Trailing<Vec<Option<Topics>>>,
+    /// From format 7 on.
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    pub(super) pages: Trailing<Pages>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,8 +52,11 @@ impl Appendix {
         if batch.is_expired() {
             return Ok(Self::default());
         }
-        let (_, Trailing(appendix)): (Vec<SummaryEntry>, _) = decode(&batch.meta.summary)?;
-        Ok(appendix)
+        decode_summary(&batch.meta.summary).map(|(_, appendix)| appendix)
+    }
+
+    pub(super) fn with(self, pages: Pages) -> Self {
+        Self { pages: Trailing(pages), ..self }
     }
 
     /// None if it raised no alerts, or they are lost too.
@@ -64,10 +72,12 @@ impl Appendix {
 impl Batch {
     /// By section. Matches that are only counted are too many to have any.
     fn remains(&self, store: fn(&Remains) -> Vec<u8>) -> Result<(BySection<Vec<u8>>, BySection<Topics>)> {
-        let mut frames = self.bytes.clone();
+        let (summary, Appendix { pages, .. }) = decode_summary(&self.meta.summary)?;
+        let (mut frames, mut end) = (FrameReader::new(&self.bytes, 0), pages.0.bytes);
         let of = |listed: SummaryEntry| {
-            let frame = frames.split_to(listed.bytes as usize);
-            let section: Option<Section> = listed.label.alerts.then(|| unpack(&frame)).transpose()?;
+            end += listed.bytes;
+            let frame = frames.frame(&(end - listed.bytes..end));
+            let section = listed.label.alerts.then(|| frames.section(frame)).transpose()?;
             let topics = section.as_ref().map(Topics::of);
             let remains = section.map(|section| {
                 let (ids, mut traces) = (section.entries.iter().map(|it| it.id).collect(), Traces::default());
@@ -76,7 +86,7 @@ impl Batch {
             });
             Ok((remains, topics))
         };
-        decode::<Vec<SummaryEntry>>(&self.meta.summary)?.into_iter().map(of).collect()
+        summary.into_iter().map(of).collect()
     }
 
     /// Call it last.
@@ -91,12 +101,14 @@ impl Batch {
         written_at: Option<Timestamp>,
         has_topics: bool,
     ) -> Result<Self> {
-        let (remains, mut topics) = if self.meta.alerts <= MATCHES_IN_CATALOG_MAX {
-            let (remains, topics) = self.remains(encode)?;
-            (remains.into_iter().map(|it| it.map(Kept::Here)).collect(), topics)
+        let (is_in_catalog, batch) = (self.meta.alerts <= MATCHES_IN_CATALOG_MAX, self.clone());
+        let (summary, Appendix { pages, .. }) = decode_summary(&self.meta.summary)?;
+        let is_quick = is_in_catalog && pages.is_default() && unpacked_bytes(&self.bytes) <= IN_PLACE_BYTES;
+        let find = move || batch.remains(if is_in_catalog { encode } else { pack });
+        let (frames, mut topics) = if is_quick { find() } else { compute(find).await? }?;
+        let remains = if is_in_catalog {
+            frames.into_iter().map(|it| it.map(Kept::Here)).collect()
         } else {
-            let batch = self.clone();
-            let (frames, topics) = compute(move || batch.remains(pack)).await??;
             let bytes = Vec::from_iter(frames.iter().flatten().flatten().copied());
             // Nothing deletes it, so a job that is done again must not leave another.
             let (object, mut end) = (ObjectId { born: 0, random: xxh3_64(&bytes) }, 0);
@@ -105,15 +117,13 @@ impl Batch {
                 end += frame.len() as u64;
                 Kept::AmongTraces(object, end - frame.len() as u64..end)
             };
-            (frames.into_iter().map(|it| it.map(&mut place)).collect(), topics)
+            frames.into_iter().map(|it| it.map(&mut place)).collect()
         };
         let snapshot = backend.catalog.latest();
         topics.iter_mut().flatten().for_each(|it| it.add_other_names(&snapshot));
         let has_topics = has_topics && self.meta.alerts > 0;
-        let appendix =
-            Appendix { written_at, remains, topics: Trailing(if has_topics { topics } else { Vec::new() }) };
-        self.meta.summary =
-            postcard::to_extend(&appendix, self.meta.summary).expect("plain data always encodes");
+        let topics = Trailing(if has_topics { topics } else { Vec::new() });
+        self.meta.summary = encode(&(summary, Appendix { written_at, remains, topics, pages }));
         Ok(self)
     }
 }

@@ -22,8 +22,7 @@ impl BatchWriter {
         let count = listing.flood.as_ref().map_or(0, |(flood, _)| flood.count);
         let (id, group) =
             (row_id(&listing.subject(rule), time, &count.to_string()), listing.group(list, None));
-        let raw =
-            "Evidence lost: the index has counted these lines, but their files cannot be read.".to_owned();
+        let raw = "Evidence lost: the index has counted these lines, but their files cannot be read.".into();
         let counted = Counted::Listed(listing.into());
         let entry = Entry { id, file: String::new(), record: 0, time, raw, tallies: Vec::new(), counted };
         self.add(label, rule, &source.name, group, entry);

@@ -2,9 +2,12 @@
 //!
 //! A batch is a row of zstd frames, each a *section* of one rule's matches in one source. Its summary, which
 //! the catalog keeps, lists them, so a reader fetches only the rule that it wants and can count without reading.
+//! The lines that many alerts share lie [before the sections](layout).
 
 mod appendix;
 mod flood;
+mod layout;
+mod line_text;
 mod listed;
 mod numbering;
 mod period;
@@ -13,6 +16,7 @@ mod reframed;
 mod revision;
 mod room;
 mod salvage;
+mod sharing;
 mod sighting;
 mod topics;
 mod trace;
@@ -23,13 +27,16 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use foldhash::HashSet;
+use futures::{FutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{AlertPosition, Ledger, RecordedBatch};
 use spoor_model::{AlertId, Level, ObjectId, ObjectKind, RuleInfo, SourceId, Timestamp};
 use spoor_rules::{AlertGroup, RecordedTally, RecordedWindow, Window};
 
 pub(crate) use self::appendix::Appendix;
+use self::layout::{FrameReader, Pages, StoredSection};
+pub use self::line_text::LineText;
 pub use self::listed::{Flood, Listing};
 pub use self::numbering::Numbering;
 pub(crate) use self::period::{Found, JudgedPeriod, OfPeriod, PeriodAlerts, json_of, overlaps};
@@ -45,11 +52,11 @@ pub use self::trace::MatchedText;
 pub(crate) use self::trace::unless_damaged;
 pub use self::writer::{Batch, BatchWriter, MatchedLine, log_of};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, Trailing, decode, unpack};
+use crate::stored::{Backend, Trailing, decode, encode, unpack};
 
 /// How many sections or batches one reader fetches at a time.
 pub(crate) const READ_AHEAD: usize = 16;
-const SMALL_SECTION_BYTES: u64 = 4 << 10;
+const SMALL_SECTION_BYTES: usize = 4 << 10;
 /// In the label of alerts that come of a search of several sources. No source has it.
 pub(crate) const SEVERAL_SOURCES: SourceId = SourceId(0);
 
@@ -94,6 +101,15 @@ struct SummaryEntry {
     bytes: u64,
 }
 
+fn decode_summary(summary: &[u8]) -> Result<(Vec<SummaryEntry>, Appendix)> {
+    decode(summary).map(|(entries, Trailing(appendix))| (entries, appendix))
+}
+
+/// For a batch that has yet to get the rest of its appendix.
+fn bare_summary(entries: &[SummaryEntry], pages: Pages) -> Vec<u8> {
+    if pages.bytes == 0 { encode(&entries) } else { encode(&(entries, Appendix::default().with(pages))) }
+}
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Section {
     pub rule: Arc<RuleInfo>,
@@ -101,8 +117,16 @@ pub(crate) struct Section {
     pub source: String,
     pub entries: Vec<Entry>,
     /// By entry, as far as the last that has one.
-    #[serde(skip_serializing_if = "Trailing::is_default")]
     pub groups: Trailing<Vec<Option<AlertGroup>>>,
+}
+
+impl Section {
+    /// Of its lines. One that several alerts share counts once.
+    pub fn text_bytes(&self) -> usize {
+        let mut met = HashSet::default();
+        let lines = self.entries.iter().map(|entry| &entry.raw);
+        lines.filter(|line| line.place().is_none_or(|place| met.insert(place))).map(|line| line.len()).sum()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,7 +135,7 @@ pub(crate) struct Entry {
     pub file: String,
     pub record: u64,
     pub time: Timestamp,
-    pub raw: String,
+    pub raw: LineText,
     pub tallies: Vec<RecordedTally>,
     pub counted: Counted,
 }
@@ -191,6 +215,11 @@ impl Counted {
         self.listing().map_or(rule.into(), |it| it.subject_in(rule).into())
     }
 
+    /// What stands for the line in the match's ID and trace, if the line itself does not.
+    fn digest_for<'a>(&self, line: &'a LineText) -> Option<&'a [u8]> {
+        self.listing().and(line.digest_if_long()).map(|digest| &digest[..])
+    }
+
     pub fn into_window(self) -> Option<RecordedWindow> {
         let (sources, window, times_guessed) = match self {
             Self::Nothing
@@ -229,14 +258,17 @@ pub(crate) struct SectionRef {
     pub recorded_at: Timestamp,
     pub object: ObjectId,
     bytes: Range<u64>,
+    /// Those that have its shared lines.
+    pages: Option<Range<u64>>,
 }
 
 pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
     if batch.is_expired() {
         return Ok(Vec::new());
     }
-    let (entries, Trailing(appendix)): (Vec<SummaryEntry>, Trailing<Appendix>) = decode(&batch.meta.summary)?;
-    let (mut offset, mut topics) = (0, appendix.topics.0.into_iter());
+    let (entries, Appendix { topics, pages: Trailing(pages), .. }) = decode_summary(&batch.meta.summary)?;
+    let (mut offset, mut topics, mut pages) =
+        (pages.bytes, topics.0.into_iter(), pages.of_sections.into_iter());
     let locate = |(entry, section): (SummaryEntry, u32)| {
         offset += entry.bytes;
         SectionRef {
@@ -247,6 +279,7 @@ pub(crate) fn sections_of(batch: &RecordedBatch) -> Result<Vec<SectionRef>> {
             recorded_at: batch.recorded_at,
             object: batch.meta.object,
             bytes: offset - entry.bytes..offset,
+            pages: pages.next().flatten(),
         }
     };
     Ok(entries.into_iter().zip(0..).map(locate).collect())
@@ -264,31 +297,66 @@ pub(crate) async fn section_at(ledger: &Ledger, place: Place) -> Result<Option<S
 }
 
 impl SectionRef {
+    /// With the pages that it needs.
+    pub fn stored_bytes(&self) -> usize {
+        self.pages.iter().chain([&self.bytes]).map(|range| (range.end - range.start) as usize).sum()
+    }
+
     pub fn is_small(&self) -> bool {
-        self.bytes.end - self.bytes.start <= SMALL_SECTION_BYTES
+        self.stored_bytes() <= SMALL_SECTION_BYTES
     }
 
     pub async fn read(&self, backend: &Backend) -> Result<Section> {
-        self.checked(backend.read_packed(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await?)
+        backend.patiently(|| async { self.unpack(&self.fetch_once(backend).await?) }).await
     }
 
     /// The first half of [`Self::read`], for reading ahead: a section takes many times the room once it is opened.
     pub async fn fetch(&self, backend: &Backend) -> Result<Bytes> {
-        backend.read(ObjectKind::Alerts, self.object, Some(self.bytes.clone())).await
+        backend.patiently(|| self.fetch_once(backend)).await
+    }
+
+    /// Believes one reply.
+    pub async fn fetch_once(&self, backend: &Backend) -> Result<Bytes> {
+        self.fetch_with(|range| backend.read_once(ObjectKind::Alerts, self.object, Some(range))).await
+    }
+
+    /// It never returns if no other node can read it.
+    pub async fn fetch_through_peers(&self, backend: &Backend) -> Result<Bytes> {
+        self.fetch_with(|range| backend.catalog.read_through_peers(self.object, range).map(Ok)).await
+    }
+
+    /// Its pages, and then its own frame.
+    async fn fetch_with<F: Future<Output = Result<Bytes>>>(
+        &self,
+        read: impl Fn(Range<u64>) -> F,
+    ) -> Result<Bytes> {
+        let Some(pages) = self.pages.clone() else { return read(self.bytes.clone()).await };
+        let (pages, own) = futures::try_join!(read(pages), read(self.bytes.clone()))?;
+        Ok([pages, own].concat().into())
     }
 
     /// The second half. Bytes that seem damaged may have been one bad reply, so they are asked for again.
     pub async fn open(&self, backend: &Backend, fetched: Result<Bytes>) -> Result<Section> {
-        match unpack(&fetched?) {
-            Ok(section) => self.checked(section),
-            Err(_) => self.read(backend).await,
+        match self.unpack(&fetched?) {
+            Err(AlertsError::Damaged(_)) => self.read(backend).await,
+            section => section,
         }
     }
 
+    fn unpack(&self, fetched: &[u8]) -> Result<Section> {
+        let section = match &self.pages {
+            None => unpack(fetched).map(|stored: StoredSection| stored.section),
+            Some(pages) => {
+                let own = fetched.get((pages.end - pages.start) as usize..).unwrap_or_default();
+                FrameReader::new(fetched, pages.start).section(own)
+            }
+        };
+        self.checked(section.map_err(|error| error.in_object(self.object.key(ObjectKind::Alerts)))?)
+    }
+
     /// Takes it from the whole of its batch.
-    pub fn within(&self, batch: &[u8]) -> Result<Section> {
-        let frame = batch.get(self.bytes.start as usize..self.bytes.end as usize);
-        self.checked(unpack(frame.unwrap_or_default())?)
+    fn within(&self, batch: &mut FrameReader) -> Result<Section> {
+        self.checked(batch.section(batch.frame(&self.bytes))?)
     }
 
     fn checked(&self, section: Section) -> Result<Section> {

@@ -149,7 +149,7 @@ impl BatchWriter {
         let names = names.unwrap_or_else(|| vec![EVERY_SOURCE.to_owned()]);
         let (key, level) = (RuleKey::of(&info.id), info.level);
         let label = Label { rule: key, level, source, historical: false, alerts: true, has_tallies: false };
-        let mut push = |id, line: Option<&FoundLine>, raw: String, fields: String, group, is_excess| {
+        let mut push = |id, line: Option<&FoundLine>, raw: &str, fields: String, group, is_excess| {
             let (file, record) = line.map(|it| (it.file.clone(), it.record)).unwrap_or_default();
             let time_guessed = line.is_some_and(|it| it.time_guessed);
             let period = OfPeriod { time: *time, sources: names.clone(), fields, time_guessed, is_excess };
@@ -157,22 +157,22 @@ impl BatchWriter {
                 Some(reason) => Counted::UnconfirmedPeriod(period.into(), reason.clone()),
                 None => Counted::Scheduled(period.into()),
             };
-            let time = line.map_or(end, |it| it.time);
+            let (time, raw) = (line.map_or(end, |it| it.time), self.text_for(raw));
             let entry = Entry { id, file, record, time, raw, tallies: Vec::new(), counted };
             self.add(label, info, line.map_or(name, |it| &it.source), group, entry);
         };
         if let Some((id, raw)) = &alerts.excess {
-            push(*id, None, raw.clone(), String::new(), rule.group_of_row(None), true);
+            push(*id, None, raw, String::new(), rule.group_of_row(None), true);
         }
         for (id, Found { fields, line }) in &alerts.rows {
             let group = rule.group_of_row(Some(fields));
             match line {
-                None => push(*id, None, json_of(fields), String::new(), group, false),
+                None => push(*id, None, &json_of(fields), String::new(), group, false),
                 Some(line) => {
                     let kept = fields.iter().filter(|(name, _)| rule.keeps_field(name));
                     let kept = Map::from_iter(kept.map(|(name, value)| (name.clone(), value.clone())));
                     let kept = if kept.is_empty() { String::new() } else { json_of(&kept) };
-                    push(*id, Some(line), line.raw.clone(), kept, group, false)
+                    push(*id, Some(line), &line.raw, kept, group, false)
                 }
             }
         }

@@ -123,8 +123,8 @@ impl Recorded {
 
     /// If a line with this text was.
     pub fn as_recorded(&self, rule: &str, text: &str) -> Option<Claim> {
-        let text = MatchedText::of(rule, text);
-        self.matches.contains_key(&text).then_some(Claim(text, Done::Recorded))
+        let claim = |text| self.matches.contains_key(&text).then_some(Claim(text, Done::Recorded));
+        MatchedText::if_long(rule, text).and_then(claim).or_else(|| claim(MatchedText::of(rule, text)))
     }
 
     /// Likewise, whole or when it was half written.
@@ -286,7 +286,7 @@ impl Recorded {
     fn add(&mut self, batch: ObjectId, rule: &str, entry: &Entry, lineage: &Lineage) {
         let Entry { raw: text, record, time, .. } = entry;
         if lineage.lists_lines {
-            self.lines.insert(RecordedLine { record: *record, time: *time, text: text.clone() });
+            self.lines.insert(RecordedLine { record: *record, time: *time, text: text.to_string() });
         }
         self.add_trace(batch, &Trace::of(rule, entry), lineage);
         if lineage.is_reframed {

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use spoor_catalog::{Command, RecordedBatch};
 use spoor_model::{AlertBatchMeta, AlertId, ObjectKind};
 use spoor_rules::Window;
 
+use super::layout::{FrameReader, FrameWriter};
 use super::trace::{Traces, write_frames};
-use super::{Appendix, Batch, Counted, Entry, Place, Section, SummaryEntry, sections_of};
+use super::{Appendix, Batch, Counted, Entry, LineText, Place, SummaryEntry, sections_of};
 use crate::error::Result;
 use crate::stored::{Backend, decode, encode, pack};
 
@@ -17,7 +19,7 @@ pub(crate) const ERASED: &str = "(erased)";
 
 impl Entry {
     fn erase(&mut self) {
-        (self.raw, self.tallies) = (ERASED.to_owned(), Vec::new());
+        (self.raw, self.tallies) = (ERASED.into(), Vec::new());
         let window: Option<&mut Window> = match &mut self.counted {
             Counted::Nothing | Counted::NothingAtAGuessedTime | Counted::Listed(_) => None,
             Counted::Scheduled(period) | Counted::UnconfirmedPeriod(period, _) => {
@@ -38,7 +40,8 @@ impl Entry {
 async fn read(backend: &Backend, batch: &RecordedBatch) -> Result<Bytes> {
     let read = || async {
         let bytes = backend.read_once(ObjectKind::Alerts, batch.meta.object, None).await?;
-        sections_of(batch)?.iter().try_for_each(|section| section.within(&bytes).map(drop))?;
+        let mut frames = FrameReader::new(&bytes, 0);
+        sections_of(batch)?.iter().try_for_each(|section| section.within(&mut frames).map(drop))?;
         Ok(bytes)
     };
     backend.patiently(read).await
@@ -61,11 +64,12 @@ pub(crate) async fn erase_lines(
     batch: RecordedBatch,
     is_erased: impl Fn(&super::Label, &Entry) -> bool,
 ) -> Result<Option<(Command, BTreeMap<(Place, usize), AlertId>)>> {
-    let (old, mut summary) =
-        (read(backend, &batch).await?, decode::<Vec<SummaryEntry>>(&batch.meta.summary)?);
-    let (mut frames, mut traces, mut alerts) = (Vec::new(), Traces::default(), BTreeMap::new());
-    for (at, listed) in sections_of(&batch)?.iter().zip(&mut summary) {
-        let (mut section, mut erased): (Section, Section) = (at.within(&old)?, at.within(&old)?);
+    let bytes = read(backend, &batch).await?;
+    let (mut old, mut new, mut moved) =
+        (FrameReader::new(&bytes, 0), FrameWriter::default(), HashMap::default());
+    let (mut traces, mut alerts) = (Traces::default(), BTreeMap::new());
+    for at in &sections_of(&batch)? {
+        let (mut section, mut erased) = (at.within(&mut old)?, at.within(&mut old)?);
         erased.entries.retain(|it| is_erased(&at.label, it));
         traces.add(erased);
         for (number, entry) in
@@ -74,9 +78,14 @@ pub(crate) async fn erase_lines(
             entry.erase();
             alerts.extend(at.label.alerts.then_some(((at.place, number), entry.id)));
         }
-        let frame = pack(&section);
-        listed.bytes = frame.len() as u64;
-        frames.extend(frame);
+        // The new pages have only the lines that an alert still shows.
+        for entry in &mut section.entries {
+            if let Some(place) = entry.raw.place() {
+                let place = moved.entry(place).or_insert_with(|| new.share(entry.raw.clone()).place());
+                entry.raw = LineText::named_by(*place);
+            }
+        }
+        new.add(at.label, section);
         tokio::task::yield_now().await;
     }
     if traces.0.is_empty() {
@@ -85,8 +94,13 @@ pub(crate) async fn erase_lines(
     let (replaces, object, traces) = (batch.meta.object, backend.new_object(), pack(&traces));
     let place = encode(&(object, 0..traces.len() as u64));
     write_frames(backend, object, traces).await?;
-    backend.upload(ObjectKind::Alerts, object, frames.into()).await?;
-    let meta = AlertBatchMeta { object, summary: encode(&(summary, Appendix::of(&batch)?)), ..batch.meta };
+    let (frames, summary, pages) = new.finish();
+    backend.upload(ObjectKind::Alerts, object, frames).await?;
+    let meta = AlertBatchMeta {
+        object,
+        summary: encode(&(summary, Appendix::of(&batch)?.with(pages))),
+        ..batch.meta
+    };
     let revise = Command::ReviseAlertBatch { position: batch.position, replaces, meta };
     Ok(Some((Command::Together(vec![revise, Command::NoteAlertTraces(vec![(replaces, place)])]), alerts)))
 }

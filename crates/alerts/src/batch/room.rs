@@ -3,12 +3,13 @@
 //! A reader keeps only what it needs of a section, and gives the room back before it waits for anything else.
 
 use bytes::Bytes;
-use spoor_model::ObjectKind;
+use spoor_model::AlertId;
 
+use super::layout::unpacked_bytes;
 use super::{Section, SectionRef};
 use crate::budget::{ReadingRoom, Room};
-use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, compute, unpack};
+use crate::error::Result;
+use crate::stored::{Backend, compute};
 
 /// The text, in a buffer that doubles as it grows, and the entries that are made of it.
 const COPIES_WHILE_UNPACKING: usize = 3;
@@ -30,27 +31,25 @@ impl ReadingRoom {
         self.fetching.take(bytes).await
     }
 
-    pub async fn open(&self, at: &SectionRef, frame: Bytes) -> Result<Opened> {
-        let text_bytes = zstd::zstd_safe::get_frame_content_size(&frame).ok().flatten().unwrap_or(u64::MAX);
-        let bytes = (text_bytes as usize).saturating_mul(COPIES_WHILE_UNPACKING);
+    pub async fn open(&self, at: &SectionRef, fetched: Bytes) -> Result<Opened> {
+        let bytes = unpacked_bytes(&fetched).saturating_mul(COPIES_WHILE_UNPACKING);
         let room = self.unpacking.take(bytes.saturating_add(at.matches as usize * BYTES_PER_ENTRY)).await;
         let at = at.clone();
-        let open = move |room| match unpack(&frame) {
-            Ok(section) => Ok(Opened { section: at.checked(section)?, room }),
-            Err(AlertsError::Damaged(cause)) => {
-                Err(AlertsError::Damaged(format!("{}: {cause}", at.object.key(ObjectKind::Alerts))))
-            }
-            Err(error) => Err(error),
-        };
-        work_in(room, open).await?
+        work_in(room, move |room| Ok(Opened { section: at.unpack(&fetched)?, room })).await?
+    }
+
+    /// Of a section of this batch. It unpacks no shared line.
+    pub async fn ids_in(&self, at: &SectionRef, batch: &Bytes) -> Result<Vec<AlertId>> {
+        let frame = batch.get(at.bytes.start as usize..at.bytes.end as usize).unwrap_or_default();
+        let opened = self.open(&SectionRef { pages: None, ..at.clone() }, batch.slice_ref(frame)).await?;
+        opened.keep(|section| section.entries.iter().map(|entry| entry.id).collect()).await
     }
 
     /// As [`SectionRef::read`]. It holds no room while it waits for damage to pass.
     pub async fn read(&self, at: &SectionRef, backend: &Backend) -> Result<Opened> {
         let read = || async {
             let _room = self.for_frames([at]).await;
-            self.open(at, backend.read_once(ObjectKind::Alerts, at.object, Some(at.bytes.clone())).await?)
-                .await
+            self.open(at, at.fetch_once(backend).await?).await
         };
         backend.patiently(read).await
     }
@@ -82,17 +81,8 @@ async fn work_in<T: Send + 'static>(room: Room, work: impl FnOnce(Room) -> T + S
 }
 
 impl SectionRef {
-    pub fn stored_bytes(&self) -> usize {
-        (self.bytes.end - self.bytes.start) as usize
-    }
-
-    /// Empty if the batch is cut short.
-    pub fn frame_in(&self, batch: &Bytes) -> Bytes {
-        batch.slice_ref(batch.get(self.bytes.start as usize..self.bytes.end as usize).unwrap_or_default())
-    }
-
-    /// It never returns if no other node can read it.
-    pub async fn fetch_through_peers(&self, backend: &Backend) -> Bytes {
-        backend.catalog.read_through_peers(self.object, self.bytes.clone()).await
+    /// About what it takes once these bytes of it have been opened.
+    pub fn opened_bytes(&self, fetched: &[u8]) -> usize {
+        unpacked_bytes(fetched).saturating_add(self.matches as usize * BYTES_PER_ENTRY)
     }
 }

@@ -7,7 +7,7 @@ use spoor_catalog::{Command, Ledger};
 use spoor_model::{ObjectId, ObjectKind};
 
 use super::trace::{Traces, unless_damaged, write_frames};
-use super::{Appendix, RuleKey, sections_of};
+use super::{Appendix, FrameReader, RuleKey, sections_of};
 use crate::error::Result;
 use crate::stored::{Backend, compute, encode, pack};
 
@@ -34,7 +34,8 @@ impl Salvage {
             return Ok(None);
         };
         let (appendix, mut salvage) = (Appendix::of(&batch)?, Self::default());
-        for section in sections_of(&batch)?.into_iter().filter(|it| it.within(bytes).is_err()) {
+        let mut frames = FrameReader::new(bytes, 0);
+        for section in sections_of(&batch)?.into_iter().filter(|it| it.within(&mut frames).is_err()) {
             match appendix.remains(backend, section.place.section).await? {
                 Some(remains) => salvage.traces.join(remains.traces),
                 None => drop(salvage.untraced.insert(section.label.rule)),

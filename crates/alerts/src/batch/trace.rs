@@ -9,9 +9,12 @@ use spoor_catalog::Ledger;
 use spoor_model::{ObjectId, SourceId};
 use spoor_rules::alert_id;
 
+use super::layout::{FrameReader, first_frame};
+use super::line_text::{LONG_BYTES, digest_of};
+use super::listed::rule_of;
 use super::{Entry, RuleKey, Section};
 use crate::error::{AlertsError, Result};
-use crate::stored::{Backend, decode, unpack};
+use crate::stored::{Backend, decode};
 
 const FRAME_START: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
@@ -21,7 +24,17 @@ pub struct MatchedText([u8; 8]);
 
 impl MatchedText {
     pub fn of(rule: &str, text: &str) -> Self {
-        let id = alert_id(rule, SourceId(0), "", 0, text.as_bytes());
+        Self::of_bytes(rule, text.as_bytes())
+    }
+
+    /// What a match of a list's entry in a long line is known by since format 7. None for any other.
+    pub(super) fn if_long(subject: &str, text: &str) -> Option<Self> {
+        (text.len() > LONG_BYTES && rule_of(subject) != subject)
+            .then(|| Self::of_bytes(subject, &digest_of(text)))
+    }
+
+    fn of_bytes(rule: &str, text: &[u8]) -> Self {
+        let id = alert_id(rule, SourceId(0), "", 0, text);
         Self(std::array::from_fn(|at| id.0[at]))
     }
 }
@@ -37,8 +50,9 @@ pub(super) struct Trace {
 
 impl Trace {
     pub fn of(rule: &str, entry: &Entry) -> Self {
+        let text = entry.counted.digest_for(&entry.raw).unwrap_or(entry.raw.as_bytes());
         Self {
-            text: MatchedText::of(&entry.counted.subject(rule), &entry.raw),
+            text: MatchedText::of_bytes(&entry.counted.subject(rule), text),
             record: entry.record,
             length: entry.raw.len(),
             tallies: entry.tallies.iter().map(|it| (RuleKey::of(it.rule()), it.shape())).collect(),
@@ -96,13 +110,14 @@ pub(super) async fn write_frames(backend: &Backend, object: ObjectId, frames: Ve
 
 /// Whether all of them were sound.
 pub(super) fn each_section(mut rest: &[u8], mut visit: impl FnMut(Section)) -> Result<bool> {
-    let mut sound = true;
+    let (mut sound, mut frames) = (true, FrameReader::new(rest, 0));
     while let Some(start) = rest.windows(FRAME_START.len()).position(|it| it == FRAME_START) {
         rest = &rest[start..];
-        let length = zstd::zstd_safe::find_frame_compressed_size(rest).unwrap_or_default();
-        let section = unless_damaged(unpack::<Section>(&rest[..length]))?;
-        rest = &rest[if section.is_some() { length } else { FRAME_START.len() }..];
-        sound &= section.map(&mut visit).is_some();
+        let frame = first_frame(rest);
+        let found = unless_damaged(frames.section_or_page(frame))?;
+        rest = &rest[if found.is_some() { frame.len() } else { FRAME_START.len() }..];
+        sound &= found.is_some();
+        found.flatten().into_iter().for_each(&mut visit);
     }
     Ok(sound)
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use spoor_catalog::SEVENTH;
 use spoor_model::{
     AlertBatchMeta, AlertId, FileId, FileRef, ObjectId, RuleInfo, Source, SourceId, TimeRange, Timestamp,
 };
@@ -15,16 +16,22 @@ use spoor_rules::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::layout::{FrameWriter, StoredSection};
+use super::sharing::Sharing;
 use super::{
-    Counted, Entry, FirstSighting, Label, Listing, RuleKey, SEVERAL_SOURCES, Section, Sighting, SummaryEntry,
+    Counted, Entry, FirstSighting, Label, LineText, Listing, RuleKey, SEVERAL_SOURCES, Section, Sighting,
+    bare_summary, decode_summary,
 };
 use crate::error::Result;
-use crate::stored::{decode, encode, pack, unpack};
+use crate::stored::{pack, unpack};
 
 /// A section is the unit of reading and of delivery, so neither may grow with a storm.
 const SECTION_MATCHES: usize = 4_000;
 /// Beyond this, all open sections are compressed.
 const OPEN_BYTES: usize = 8 << 20;
+
+/// A writer that has an outlet holds no more.
+const FULL_BYTES: usize = 24 << 20;
 
 /// The line that a rule matched.
 #[derive(Clone, Copy)]
@@ -66,17 +73,24 @@ pub(super) struct DatedAlert {
 /// A label, a rule's version, and the sources that were counted. So every destination takes all of a section or none.
 type SectionKey = (Label, u32, Vec<String>);
 
-/// Takes the matches of any number of files. It compresses as it goes.
+/// Takes the matches of any number of files. It compresses as it goes. The default writes what any format reads.
 #[derive(Default)]
 pub struct BatchWriter {
     open: BTreeMap<SectionKey, Section>,
     open_bytes: usize,
-    frames: Vec<u8>,
-    summary: Vec<SummaryEntry>,
+    frames: FrameWriter,
+    /// None before format 7.
+    sharing: Option<Sharing>,
+    /// The latest line, with its file, number and length, once it is shared. Its further matches then cost no look at it.
+    latest: Option<((FileId, u64, usize), LineText)>,
     files: BTreeSet<FileId>,
     counts: HashMap<(Label, u32), usize>,
     dated: Vec<DatedAlert>,
+    outlet: Option<Outlet>,
 }
+
+/// It must [finish](BatchWriter::finish) the batch, and may wait until there is room for that.
+type Outlet = Arc<dyn Fn(&mut BatchWriter) + Send + Sync>;
 
 /// Upload `bytes` as `meta.object`, of kind `Alerts`, then commit `meta`. The bytes do not depend on the ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,19 +104,22 @@ pub struct Batch {
 
 impl Batch {
     pub(super) fn with_ids(mut self, ids: &HashMap<EntryPlace, AlertId>) -> Result<Self> {
-        let mut summary: Vec<SummaryEntry> = decode(&self.meta.summary)?;
-        let (mut frames, mut counts) = (Vec::new(), HashMap::default());
+        let (mut summary, appendix) = decode_summary(&self.meta.summary)?;
+        let pages = appendix.pages.0;
+        let (mut frames, mut counts) =
+            (self.bytes.split_to(pages.bytes as usize).to_vec(), HashMap::default());
         for listed in &mut summary {
-            let mut section: Section = unpack(&self.bytes.split_to(listed.bytes as usize))?;
+            let mut stored: StoredSection = unpack(&self.bytes.split_to(listed.bytes as usize))?;
+            let section = &mut stored.section;
             for entry in &mut section.entries {
                 let place = next_place(&mut counts, (listed.label, section.rule.version));
                 entry.id = ids.get(&place).copied().unwrap_or(entry.id);
             }
-            let frame = pack(&section);
+            let frame = pack(&stored);
             listed.bytes = frame.len() as u64;
             frames.extend(frame);
         }
-        (self.meta.summary, self.bytes) = (encode(&summary), frames.into());
+        (self.meta.summary, self.bytes) = (bare_summary(&summary, pages), frames.into());
         Ok(self)
     }
 }
@@ -112,6 +129,34 @@ fn next_place(counts: &mut HashMap<(Label, u32), usize>, key: (Label, u32)) -> E
 }
 
 impl BatchWriter {
+    /// For a cluster that has this format in force.
+    pub fn in_format(format: u16) -> Self {
+        Self { sharing: (format >= SEVENTH).then(Sharing::default), ..Self::default() }
+    }
+
+    /// It is called after whichever match fills a batch, since one line may have any number.
+    pub fn with_outlet(self, outlet: Outlet) -> Self {
+        Self { outlet: Some(outlet), ..self }
+    }
+
+    /// For one more entry with this text.
+    pub(super) fn text_for(&mut self, text: &str) -> LineText {
+        match &mut self.sharing {
+            Some(sharing) => sharing.text_for(text, &mut self.frames),
+            None => text.into(),
+        }
+    }
+
+    fn text_of(&mut self, line: &MatchedLine<'_>) -> LineText {
+        let key = (line.file.id, line.record, line.raw.len());
+        if let Some((_, text)) = self.latest.as_ref().filter(|(latest, _)| *latest == key) {
+            return text.clone();
+        }
+        let text = self.text_for(&String::from_utf8_lossy(line.raw));
+        self.latest = text.place().map(|_| (key, text.clone()));
+        text
+    }
+
     pub fn push(&mut self, mut matched: Match<'_>, line: MatchedLine<'_>) {
         let counted = match (matched.combination.take(), matched.is_time_guessed) {
             (Some(combination), time_guessed) => {
@@ -131,7 +176,8 @@ impl BatchWriter {
     fn push_with(&mut self, counted: Counted, matched: Match<'_>, line: MatchedLine<'_>) {
         let MatchedLine { source, file, generation, origin, log, record, time, historical, raw } = line;
         let Match { rule, alerts, group, tallies, .. } = matched;
-        let subject = counted.subject(&rule.id);
+        let (subject, text) = (counted.subject(&rule.id), self.text_of(&line));
+        let raw = counted.digest_for(&text).unwrap_or(raw);
         let tallies = Vec::from_iter(tallies.into_iter().map(|tally| RecordedTally::new(tally, generation)));
         let (key, generation) =
             origin.map_or((&file.key, generation), |(key, generation)| (key, *generation));
@@ -154,13 +200,12 @@ impl BatchWriter {
             let log = log.map(|log| xxh3_64(log.as_bytes()));
             self.dated.extend(log.map(|log| DatedAlert { log, time, id, id_of_place: id_of_place(), place }));
         }
-        let raw = String::from_utf8_lossy(raw).into_owned();
         self.add(
             label,
             rule,
             &source.name,
             group,
-            Entry { id, file: file.key.clone(), record, time, raw, tallies, counted },
+            Entry { id, file: file.key.clone(), record, time, raw: text, tallies, counted },
         );
     }
 
@@ -195,6 +240,7 @@ impl BatchWriter {
             (Some(sources), _) => Counted::In(sources, window),
             (None, _) => Counted::InUnknownSources(window),
         };
+        let raw = self.text_for(&raw);
         self.add(
             label,
             &rule,
@@ -220,7 +266,7 @@ impl BatchWriter {
             let id_of_place = alert_id(&id.to_string(), source, &file, record, raw.as_bytes());
             self.dated.push(DatedAlert { log, time, id, id_of_place, place });
         }
-        let counted = Counted::FirstSeen(sighting.into());
+        let (counted, raw) = (Counted::FirstSeen(sighting.into()), self.text_for(&raw));
         let entry = Entry { id, file, record, time, raw, tallies: Vec::new(), counted };
         self.add(label, &rule, source_name, group, entry);
     }
@@ -252,8 +298,12 @@ impl BatchWriter {
         section.entries.push(entry);
         if section.entries.len() == SECTION_MATCHES {
             self.close(key);
-        } else if self.open_bytes > OPEN_BYTES {
+        }
+        if self.unpacked_bytes() > OPEN_BYTES {
             self.close_all();
+        }
+        if let Some(outlet) = self.outlet.as_ref().filter(|_| self.memory_bytes() >= FULL_BYTES) {
+            outlet.clone()(self);
         }
     }
 
@@ -261,44 +311,41 @@ impl BatchWriter {
         while let Some(key) = self.open.keys().next().cloned() {
             self.close(key);
         }
+        self.sharing.iter_mut().for_each(Sharing::start_afresh);
     }
 
     fn close(&mut self, key @ (label, ..): SectionKey) {
         let Some(section) = self.open.remove(&key) else { return };
-        let frame = pack(&section);
         self.open_bytes -= section.entries.iter().map(entry_bytes).sum::<usize>();
-        self.summary.push(SummaryEntry {
-            label,
-            matches: section.entries.len() as u32,
-            bytes: frame.len() as u64,
-        });
-        self.frames.extend_from_slice(&frame);
+        self.frames.add(label, section);
+    }
+
+    fn unpacked_bytes(&self) -> usize {
+        self.open_bytes + self.sharing.as_ref().map_or(0, Sharing::memory_bytes)
     }
 
     /// Call [`Self::finish`] whenever this is more than you can spare.
     pub fn memory_bytes(&self) -> usize {
-        self.open_bytes + self.frames.capacity() + size_of_val(&self.dated[..])
+        self.unpacked_bytes() + self.frames.memory_bytes() + size_of_val(&self.dated[..])
     }
 
     /// None if there were no matches. The writer is then empty, and can be used again.
     pub fn finish(&mut self, object: ObjectId) -> Option<Batch> {
         self.close_all();
-        let Self { frames, summary, files, dated, .. } = std::mem::take(self);
+        let sharing = self.sharing.as_ref().map(|_| Sharing::default());
+        let empty = Self { sharing, outlet: self.outlet.take(), ..Self::default() };
+        let Self { frames, files, dated, .. } = std::mem::replace(self, empty);
+        let (bytes, summary, pages) = frames.finish();
         let alerts = summary.iter().filter(|it| it.label.alerts).map(|it| u64::from(it.matches)).sum();
-        let meta = AlertBatchMeta { object, alerts, summary: encode(&summary) };
-        (!summary.is_empty()).then(|| Batch {
-            meta,
-            bytes: frames.into(),
-            files: files.into_iter().collect(),
-            dated,
-        })
+        let meta = AlertBatchMeta { object, alerts, summary: bare_summary(&summary, pages) };
+        (!summary.is_empty()).then(|| Batch { meta, bytes, files: files.into_iter().collect(), dated })
     }
 }
 
 fn entry_bytes(entry: &Entry) -> usize {
     size_of::<Entry>()
         + entry.file.len()
-        + entry.raw.len()
+        + entry.raw.own_bytes()
         + entry.counted.listed_bytes()
         + entry.tallies.iter().map(RecordedTally::bytes).sum::<usize>()
 }

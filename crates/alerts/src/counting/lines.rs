@@ -38,7 +38,7 @@ pub(super) async fn write_alerts(
         for verdict in verdicts {
             let recorded = entries.get(verdict.line.entry as usize).map(|entry| {
                 let &Entry { id, record, time, ref file, ref raw, .. } = entry;
-                Line { id, source, file: file.clone(), record, time, raw: raw.clone() }
+                Line { id, source, file: file.clone(), record, time, raw: raw.to_string() }
             });
             let line = recorded.unwrap_or_else(|| stand_in(source, &verdict));
             writer.push_counted(verdict, line, |id| name_of(ledger, id));

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::batch::SectionRef;
-use crate::error::AlertsError;
+use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
 /// Far past the store's ordinary tail, and its own hedges.
@@ -35,7 +35,7 @@ impl Borrower {
     }
 
     /// To be raced with the node's own read, which alone may find the section damaged.
-    pub async fn fetch(&self, at: &SectionRef) -> Bytes {
+    pub async fn fetch(&self, at: &SectionRef) -> Result<Bytes> {
         if !self.is_borrowing() {
             sleep(BORROW_AFTER).await;
         }

@@ -119,7 +119,7 @@ impl Job {
         }
         if prepared.excerpt.stands_in() {
             if !self.allowance.may_stand_in {
-                return Ok(self.unsent(Fault::Unreadable, prepared.excerpt.first().raw.clone()));
+                return Ok(self.unsent(Fault::Unreadable, prepared.excerpt.first().raw.to_string()));
             }
             // A digest has read only its first few, and more may be unreadable.
             if self.is_digest() {

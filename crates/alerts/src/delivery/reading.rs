@@ -79,7 +79,7 @@ impl TurnReader {
             tokio::select! {
                 biased;
                 own = at.fetch(&self.backend) => own,
-                borrowed = self.borrower.fetch(at) => Ok(borrowed),
+                borrowed = self.borrower.fetch(at) => borrowed,
             }
         };
         self.backend.catalog.attend(&self.duty, first).await

@@ -9,8 +9,13 @@ pub(super) const LINE_CHARS: usize = 1_500;
 
 /// A firewall before the receiver may take a logged exploit for an attack on itself.
 pub(super) fn without_log_text(alert: &ListedAlert) -> ListedAlert {
-    let mut bare =
-        ListedAlert { raw: String::new(), file: String::new(), indicator: None, row: None, ..alert.clone() };
+    let mut bare = ListedAlert {
+        raw: Default::default(),
+        file: String::new(),
+        indicator: None,
+        row: None,
+        ..alert.clone()
+    };
     bare.first_seen.iter_mut().for_each(serde_json::Map::clear);
     // It may name a file.
     bare.unconfirmed.iter_mut().for_each(String::clear);
@@ -26,6 +31,7 @@ pub(super) fn abridged(alert: &ListedAlert) -> ListedAlert {
         tags: [cut(&alert.tags.join(" "))].into(),
         author: alert.author.as_deref().map(|author| cut(author).into()),
         counted_sources: vec![cut(&alert.counted_sources.join(", "))],
+        raw: cut(&alert.raw).into(),
         row: None,
         ..alert.clone()
     };
@@ -33,8 +39,7 @@ pub(super) fn abridged(alert: &ListedAlert) -> ListedAlert {
     let sighted = copy.first_seen.iter_mut().flat_map(|values| values.values_mut());
     let sighted =
         sighted.filter_map(|it| if let serde_json::Value::String(text) = it { Some(text) } else { None });
-    let texts =
-        [&mut copy.raw, &mut copy.file].into_iter().chain(&mut copy.indicator).chain(&mut copy.unconfirmed);
+    let texts = [&mut copy.file].into_iter().chain(&mut copy.indicator).chain(&mut copy.unconfirmed);
     texts.chain(groups).chain(sighted).for_each(|text| *text = cut(text));
     copy
 }

@@ -107,7 +107,7 @@ impl Draft {
         }
         if self.whole.has_room() {
             alert.row.take_if(|row| alert.period.is_some() && row.to_string().len() > MAX_BODY_BYTES);
-            alert.raw.truncate(alert.raw.floor_char_boundary(MAX_BODY_BYTES));
+            alert.raw = alert.raw.cut_to(MAX_BODY_BYTES);
             self.whole.add(&alert, true);
         }
         if let Some(details) = self.without_text.as_mut().filter(|it| it.has_room()) {
@@ -173,9 +173,9 @@ pub(super) fn message(draft: &Draft, has_text: bool, context: &Context) -> Messa
 
 fn shortened(alert: &ListedAlert) -> Value {
     // A scheduled rule's row may be as long as its text.
-    let mut value =
-        json!(ListedAlert { row: alert.row.clone().filter(|_| alert.period.is_none()), ..alert.clone() });
-    value["raw"] = alert.raw[..alert.raw.floor_char_boundary(SHORTENED_TEXT_BYTES)].into();
+    let (raw, row) =
+        (alert.raw.cut_to(SHORTENED_TEXT_BYTES), alert.row.clone().filter(|_| alert.period.is_none()));
+    let mut value = json!(ListedAlert { raw, row, ..alert.clone() });
     value["raw_truncated"] = (alert.raw.len() > SHORTENED_TEXT_BYTES).into();
     value
 }

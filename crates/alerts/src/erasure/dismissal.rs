@@ -186,7 +186,7 @@ impl RuleBook {
         let mut finder = MatchFinder::default();
         let add = |_: &RecordedBatch, _, entry: Entry| {
             finder.matched.add(&entry.raw);
-            finder.matches.entry(entry.record).or_default().insert(entry.raw);
+            finder.matches.entry(entry.record).or_default().insert(entry.raw.to_string());
         };
         let mut dismissed = Dismissed::of(entry, None);
         dismissed.add_periods(self, ledger).await?;

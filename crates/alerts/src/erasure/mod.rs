@@ -91,7 +91,7 @@ impl Dismissed {
         let ledger = backend.catalog.confirmed_ledger().await?;
         let mut lines = Suspects::new();
         let add = |batch: &RecordedBatch, source, Entry { time, raw, tallies, counted, .. }| {
-            let line = lines.entry(raw).or_default();
+            let line = lines.entry(raw.to_string()).or_default();
             line.sources.insert(source);
             line.objects.insert(batch.meta.object);
             line.times.insert(time);
@@ -114,7 +114,7 @@ impl Dismissed {
             positions.extend(with_alerts_after(&ledger, *first, &alerted_in).await?);
         }
         let is_erased = |label: &Label, entry: &Entry| {
-            lines.get(&entry.raw).is_some_and(|it| it.sources.contains(&label.source))
+            lines.get(&*entry.raw).is_some_and(|it| it.sources.contains(&label.source))
         };
         // The newest first, so that after a crash the matches are left that lead to the counting rules' alerts.
         for position in positions.into_iter().rev() {

@@ -78,6 +78,7 @@ impl Intake {
                 if untaken.is_some() {
                     bursts.note_later(combination.key, time, &raw);
                 } else if rule.has_fields_of(&combination) && !known.explains(combination.key, time) {
+                    let raw = raw.to_string();
                     let line =
                         Alert { id, rule: info.clone(), source, file, record, time, historical: false, raw };
                     bursts.add(combination, line, time_guessed, groups.0.get(index).copied().flatten());

@@ -157,8 +157,8 @@ impl<'a> Judge<'a> {
             _ => sources.iter().map(|it| it.source.name.clone()).collect(),
         };
         let names = sources.iter().map(|it| (it.source.id, it.source.name.clone())).collect();
-        let rule = rule.clone();
-        let alerts = compute(move || write(intake, answers, &rule, names, &searched)).await?;
+        let (rule, writer) = (rule.clone(), BatchWriter::in_format(backend.catalog.format()));
+        let alerts = compute(move || write(writer, intake, answers, &rule, names, &searched)).await?;
         if !self.commit(progress, alerts).await? {
             return Ok(Outcome::CaughtUp);
         }
@@ -218,6 +218,7 @@ fn cut(mut reason: String) -> String {
 
 /// `names` has the sources that were searched.
 fn write(
+    mut writer: BatchWriter,
     Intake { bursts, next, source_names, unreadable }: Intake,
     answers: Vec<Seen>,
     rule: &Rule,
@@ -226,8 +227,7 @@ fn write(
 ) -> BatchWriter {
     let kept = BTreeSet::from_iter(names.keys().copied());
     names.extend(source_names);
-    let (mut writer, name) =
-        (BatchWriter::default(), |source| names.get(&source).map_or("(removed)", |it| it));
+    let name = |source| names.get(&source).map_or("(removed)", |it| it);
     let loss = (!unreadable.is_empty()).then(|| "some of the rule's stored matches are damaged".to_owned());
     for (Burst { candidate, first, is_time_guessed, group, .. }, seen) in bursts.into_iter().zip(answers) {
         let unconfirmed = match seen {

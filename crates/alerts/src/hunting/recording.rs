@@ -60,7 +60,8 @@ impl Draft {
         };
         let at = drafts.iter().position(fits).unwrap_or(drafts.len());
         if at == drafts.len() {
-            let (writer, files, names, former_names) = Default::default();
+            let (files, names, former_names) = Default::default();
+            let writer = BatchWriter::in_format(backend.catalog.format());
             drafts.push(Self { object: backend.new_object(), writer, files, names, former_names });
         }
         let draft = &mut drafts[at];

@@ -217,7 +217,7 @@ impl<'a> Round<'a> {
         }
         let alerted = flood::alerted(backend, &ledger, self.list, entries).await?;
         let object = backend.new_object();
-        let (mut writer, mut files) = (BatchWriter::default(), BTreeMap::new());
+        let (mut writer, mut files) = (BatchWriter::in_format(backend.catalog.format()), BTreeMap::new());
         for ((entry, count), alerted) in entries.iter().zip(counts).zip(alerted) {
             let Some(Sightings { lines, time, sources }) = count else { continue };
             let hunt = self.hunt(&[entry], TimeRange::ALL, snapshot);

@@ -8,7 +8,7 @@ use spoor_model::ObjectKind;
 
 use super::index::{Index, REGISTER, split};
 use super::run::{Entry, Run, Shard, key_of};
-use crate::batch::{READ_AHEAD, Section, batch_at, sections_of};
+use crate::batch::{READ_AHEAD, batch_at, sections_of};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, compute};
 
@@ -103,8 +103,7 @@ async fn read(backend: &Backend, batch: RecordedBatch) -> Result<(AlertPosition,
         let object = backend.read_once(ObjectKind::Alerts, batch.meta.object, None).await?;
         let mut entries = Vec::new();
         for at in sections.iter().filter(|section| section.label.alerts) {
-            let ids = |section: Section| Vec::from_iter(section.entries.iter().map(|entry| entry.id));
-            let ids = room.open(at, at.frame_in(&object)).await?.keep(ids).await?;
+            let ids = room.ids_in(at, &object).await?;
             entries.extend(ids.into_iter().chain([at.stand_in_id(0)]).map(|id| (key_of(id), at.place)));
         }
         Ok(entries)

@@ -95,7 +95,7 @@ fn search(at: &SectionRef, section: Section, id: AlertId, selection: &Selection)
             let alert = section.into_alerts(at.clone()).nth(entry);
             alert.map_or(Finding::Nothing, |alert| Finding::Alert(entry, alert.into()))
         }
-        None if section.is_stand_in() => Finding::Unreadable(section.entries[0].raw.clone()),
+        None if section.is_stand_in() => Finding::Unreadable(section.entries[0].raw.to_string()),
         None => Finding::Nothing,
     }
 }

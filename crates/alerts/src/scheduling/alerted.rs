@@ -81,7 +81,7 @@ impl Period<'_> {
         };
         let mut rows = Vec::from_iter(answer.found.into_iter().map(with_id));
         let text = |(_, it): &(_, Found)| it.line.is_none().then(|| json_of(&it.fields));
-        pair_off(&mut rows, &mut earlier, text, |it| Some(it.raw.clone()));
+        pair_off(&mut rows, &mut earlier, text, |it| Some(it.raw.to_string()));
         pair_off(&mut rows, &mut earlier, |(id, _)| *id, |it| it.id);
         pair_off(&mut rows, &mut earlier, |(_, it)| self.group_of(it), |it| self.group_of_alert(it));
 
@@ -122,7 +122,7 @@ impl Period<'_> {
 
     fn group_of_alert(&self, Entry { file, raw, .. }: &Entry) -> String {
         let row = serde_json::from_str(raw).ok().filter(|_| file.is_empty());
-        row.map_or_else(|| raw.clone(), |row| json_of(&self.schedule.group_of(&row)))
+        row.map_or_else(|| raw.to_string(), |row| json_of(&self.schedule.group_of(&row)))
     }
 }
 

@@ -275,8 +275,8 @@ async fn record(
     let (object, mut alerts) = (backend.new_object(), Vec::new());
     let noted = periods.iter().filter(|_| leaves_notes);
     let notes = Vec::from_iter(noted.map(|it| alerted::note(&it.rule.info().id, it.time.to, object)));
+    let mut writer = BatchWriter::in_format(backend.catalog.format());
     let write = move || {
-        let mut writer = BatchWriter::default();
         periods.iter().for_each(|period| writer.push_period(period));
         writer.finish(object)
     };

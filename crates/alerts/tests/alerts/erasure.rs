@@ -14,7 +14,7 @@ use crate::fixture::{Cluster, Landing, Node, seconds};
 use crate::triage::comment;
 
 /// Leaves the file with the other text, and ends an order to index it again.
-async fn erase(node: &Node, key: &str, rest: &str) {
+pub async fn erase(node: &Node, key: &str, rest: &str) {
     let source = node.catalog.latest().source_named("logs").unwrap().source.id;
     let entry = node.catalog.confirmed_ledger().await.unwrap().file(source, key).await.unwrap().unwrap();
     node.land(key, rest).await;

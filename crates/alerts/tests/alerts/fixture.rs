@@ -293,7 +293,7 @@ impl Node {
         let mut detector =
             Detector::new(&rules.unwrap_or(book.for_snapshot(snapshot).await.unwrap()), source);
         let mut met = std::collections::HashMap::new();
-        let (mut writer, mut parser) = (BatchWriter::default(), Parser::default());
+        let (mut writer, mut parser) = (BatchWriter::in_format(self.catalog.format()), Parser::default());
         let mut time = TimeRange::EMPTY;
         read_file(
             text.as_bytes(),

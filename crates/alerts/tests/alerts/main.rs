@@ -12,6 +12,7 @@ mod half_broken;
 mod http;
 mod lies;
 mod listing;
+mod long_lines;
 mod lookup;
 mod overload;
 mod rate_limits;

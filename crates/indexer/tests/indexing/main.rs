@@ -22,6 +22,7 @@ mod hung_index;
 mod hung_threads;
 mod live_logs;
 mod lookalikes;
+mod many_alerts;
 mod mounts;
 mod notified;
 mod old_versions;

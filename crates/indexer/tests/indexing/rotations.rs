@@ -253,7 +253,7 @@ impl Model {
             "{:#?}",
             self.story
         );
-        alerts.into_iter().map(|alert| alert.raw).collect()
+        alerts.into_iter().map(|alert| alert.raw.to_string()).collect()
     }
 
     /// A count needs no file, so it is complete at any moment.

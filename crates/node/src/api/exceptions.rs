@@ -144,7 +144,7 @@ async fn fields_of(node: &Node, caller: &Caller, alert: &ListedAlert) -> Reply<M
         file: alert.file.clone(),
         record: alert.record,
         time: Some(alert.time),
-        raw: Some(alert.raw.clone()),
+        raw: Some(alert.raw.to_string()),
         gone: None,
         version: None,
         alerted_in: node.alerts.batch_of(alert).await?,
@@ -157,7 +157,7 @@ async fn fields_of(node: &Node, caller: &Caller, alert: &ListedAlert) -> Reply<M
     let mut events = node.searcher.context(request).await?;
     while let Some(event) = events.next().await {
         if let Event::Line(line) = event
-            && line.raw == alert.raw
+            && line.raw == *alert.raw
         {
             return Ok(line.fields.unwrap_or_default());
         }

@@ -360,7 +360,7 @@ impl<'a> Counter<'a> {
             stopwatch: &self.stopwatch,
             windows: std::mem::take(&mut self.state.windows),
             verdicts: paid,
-            batch: Some(BatchWriter::default()),
+            batch: Some(BatchWriter::in_format(self.backend.catalog.format())),
             unreadable: Vec::new(),
             slow_rules: &mut self.slow_rules,
         };

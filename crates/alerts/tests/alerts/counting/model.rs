@@ -177,7 +177,7 @@ fn raised(alert: &ListedAlert) -> Raised {
     let name = &window.group[0].1;
     let user = USERS.iter().position(|user| user.eq_ignore_ascii_case(name)).unwrap();
     let in_capitals = (window.group.len() == 1).then(|| name != USERS[user]);
-    let shown = if in_capitals.is_some() { alert.raw.clone() } else { alert.raw.to_lowercase() };
+    let shown = if in_capitals.is_some() { alert.raw.to_string() } else { alert.raw.to_lowercase() };
     assert!(shown.contains(name), "{alert:?}");
     let (first, last) = (window.time.from.seconds() - EPOCH, window.time.to.seconds() - EPOCH);
     Raised { user, first, last, live: !alert.historical, in_capitals }

@@ -82,6 +82,7 @@ impl Assignment {
             stripe: self.stripe,
             options: ReadOptions { block_bytes: node.config.block_bytes, ..Default::default() },
             segment_memory_bytes: node.config.segment_memory_bytes,
+            format: catalog.format(),
             environment: node.environment.clone().signing(spoor_catalog::signature_of(&node.config.me)),
             born: Box::new(move || catalog.latest().seq()),
             products,

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
-use spoor_alerts::Batch;
+use spoor_alerts::{Batch, BatchWriter};
 use spoor_catalog::Mark;
 use spoor_lists::Watcher;
 use spoor_model::{Environment, LogSource, ObjectId, Seq, SourceId, TimeRange, Timestamp, VersionId};
@@ -43,7 +43,6 @@ const BYTES_BEFORE_HELP: u64 = 4 << 20;
 const MOST_BYTES_READ_IN_VAIN: u64 = 64 << 20;
 /// Each takes about twice the size at which segments are cut.
 const BUILDS_AT_ONCE: usize = 2;
-const ALERT_MEMORY_BYTES: usize = 24 << 20;
 
 /// Which blocks of each file to index.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -114,6 +113,8 @@ pub(crate) struct Plan {
     pub stripe: Stripe,
     pub options: ReadOptions,
     pub segment_memory_bytes: usize,
+    /// The cluster's.
+    pub format: u16,
     pub environment: Environment,
     /// The catalog's position now. A long job's later objects must not fall behind the upload fence.
     pub born: Box<dyn Fn() -> Seq + Send + Sync>,
@@ -166,7 +167,7 @@ pub(crate) fn index(plan: Plan, inputs: Vec<FileInput>) -> ReadResults {
         changed: Condvar::new(),
     });
     let _dismiss_helpers = Finally(|| crew.update(|state| state.read_all = true));
-    let (mut pass, mut bytes_read) = (Pass::new(crew.plan.rules.clone()), 0);
+    let (mut pass, mut bytes_read) = (crew.new_pass(), 0);
     for (at, input) in inputs.into_iter().enumerate() {
         if !crew.plan.products.is_closed() {
             crew.read(at, input, &mut pass, &mut bytes_read);
@@ -242,6 +243,19 @@ fn unless_it_holds_less(
 }
 
 impl Crew {
+    fn new_pass(self: &Arc<Self>) -> Pass {
+        let crew = self.clone();
+        let outlet = move |alerts: &mut BatchWriter| {
+            crew.send_alerts(alerts);
+            // One line may fill any number of batches.
+            crew.plan.stall_detector.progress();
+        };
+        Pass::new(
+            self.plan.rules.clone(),
+            BatchWriter::in_format(self.plan.format).with_outlet(Arc::new(outlet)),
+        )
+    }
+
     fn update(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state.lock());
         self.changed.notify_all();
@@ -353,18 +367,18 @@ impl Crew {
         true
     }
 
-    fn help(&self) {
+    fn help(self: &Arc<Self>) {
         let _leave = Finally(|| {
             self.update(|state| {
                 state.helpers -= 1;
                 state.results.spoiled |= std::thread::panicking();
             });
         });
-        self.take_blocks(Pass::new(self.plan.rules.clone()), || self.plan.pool.has_waiting_work());
+        self.take_blocks(self.new_pass(), || self.plan.pool.has_waiting_work());
     }
 
     /// Indexes waiting blocks until there are no more, and hands in the pass.
-    fn take_blocks(&self, mut pass: Pass, needed_elsewhere: impl Fn() -> bool) {
+    fn take_blocks(self: &Arc<Self>, mut pass: Pass, needed_elsewhere: impl Fn() -> bool) {
         while !needed_elsewhere() {
             let mut state = self.state.lock();
             self.changed.wait_while(&mut state, |state| state.blocks.is_empty() && !state.read_all);
@@ -372,14 +386,14 @@ impl Crew {
             drop(state);
             self.index_block(at, &block.as_block(), &mut pass);
         }
-        self.send_alerts(&mut pass);
+        self.send_alerts(&mut pass.alerts);
         let recognised = &mut self.state.lock().results.recognised;
         for (source, detector) in &pass.detectors {
             recognised.entry(*source).or_default().extend(detector.recognised());
         }
     }
 
-    fn index_block(&self, (at, offset): (usize, u64), block: &Block<'_>, pass: &mut Pass) {
+    fn index_block(self: &Arc<Self>, (at, offset): (usize, u64), block: &Block<'_>, pass: &mut Pass) {
         let Plan { items, rules, watcher, pool, stall_detector, .. } = &self.plan;
         let indexed = contain(|| {
             let computing = pool.indexers.enter();
@@ -408,18 +422,13 @@ impl Crew {
             Err(fault) => {
                 file.read = Err(fault);
                 state.results.spoiled = true;
-                *pass = Pass::new(self.plan.rules.clone());
+                *pass = self.new_pass();
             }
         }
         let full = |state: &State| state.pending_blocks.memory_bytes() >= self.plan.segment_memory_bytes;
         self.changed.wait_while(&mut state, |state| full(state) && state.builds == BUILDS_AT_ONCE);
         if full(&state) {
             self.build(state);
-        } else {
-            drop(state);
-        }
-        if pass.alerts.memory_bytes() >= ALERT_MEMORY_BYTES {
-            self.send_alerts(pass);
         }
     }
 
@@ -441,8 +450,8 @@ impl Crew {
         }
     }
 
-    fn send_alerts(&self, pass: &mut Pass) {
-        let batch = pass.alerts.finish(ObjectId::new(&self.plan.environment, (self.plan.born)()));
+    fn send_alerts(&self, alerts: &mut BatchWriter) {
+        let batch = alerts.finish(ObjectId::new(&self.plan.environment, (self.plan.born)()));
         if let Some(batch) = batch.filter(|_| !self.state.lock().results.spoiled) {
             self.send(Product::Alerts(batch));
         }

@@ -41,8 +41,8 @@ fn pack(prints: &[Print], block: &Block<'_>) -> Vec<u8> {
 }
 
 impl Pass {
-    pub fn new(rules: RuleSet) -> Self {
-        let (parser, builder, times, prints, added, detectors, alerts, watching) = Default::default();
+    pub fn new(rules: RuleSet, alerts: BatchWriter) -> Self {
+        let (parser, builder, times, prints, added, detectors, watching) = Default::default();
         Self { rules, parser, builder, times, prints, added, detectors, alerts, watching }
     }
 
@@ -262,7 +262,8 @@ mod tests {
         let item = Item::alone(file.clone(), source.into());
         let signs = std::cell::Cell::new(0);
         let index = |block: &Block<'_>| {
-            Pass::new(RuleSet::default()).index(&item, block, 0, &|| signs.update(|signs| signs + 1));
+            Pass::new(RuleSet::default(), BatchWriter::default())
+                .index(&item, block, 0, &|| signs.update(|signs| signs + 1));
             ControlFlow::Continue(())
         };
         let (records, each) = (32, Duration::from_secs(50));

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use spoor_alerts::RuleBook;
+use spoor_alerts::{BatchWriter, RuleBook};
 use spoor_model::{Environment, FileRef, ObjectId};
 use spoor_records::{ReadOptions, read_file};
 use spoor_segment::build_segment;
@@ -112,8 +112,11 @@ fn serve(mut input: impl Read) -> io::Result<()> {
     let survived = || io::stdout().write_all(&[SURVIVED]).and_then(|()| io::stdout().flush());
     let setup: Setup = receive(&mut input)?;
     let mut input = Watched { input, limit: setup.stall_limit };
-    let (mut pass, environment) =
-        (Pass::new(RuleBook::decode(&setup.rules).map_err(io::Error::other)?), Environment::system());
+    let (rules, environment) =
+        (RuleBook::decode(&setup.rules).map_err(io::Error::other)?, Environment::system());
+    let alerts = BatchWriter::in_format(spoor_catalog::latest_format());
+    let outlet = |alerts: &mut BatchWriter| drop(alerts.finish(ObjectId { born: 0, random: 0 }));
+    let mut pass = Pass::new(rules, alerts.with_outlet(std::sync::Arc::new(outlet)));
     let mut pending_blocks = PendingBlocks::default();
     let discard = |pass: &mut Pass, pending_blocks: &mut PendingBlocks| {
         std::mem::take(pending_blocks)

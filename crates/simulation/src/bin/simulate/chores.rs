@@ -73,7 +73,7 @@ impl Logs {
             ensure!(line.gone != self.files[&*line.file].contains(&line.raw), "wrongly marked: {line:?}");
         }
         let alerts = node.alerts.list(Default::default()).await?;
-        let mut alerted: Vec<_> = alerts.map_ok(|it| it.raw).try_collect().await?;
+        let mut alerted: Vec<_> = alerts.map_ok(|it| it.raw.to_string()).try_collect().await?;
         alerted.sort();
         let matches = self.written.iter().filter(|line| line.contains("alarm"));
         ensure!(

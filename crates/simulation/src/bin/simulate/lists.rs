@@ -123,7 +123,7 @@ pub fn check(
         let is_first = if flood.is_some() {
             std::mem::replace(count, *flood).is_none()
         } else {
-            lines.insert(raw.clone())
+            lines.insert(raw.to_string())
         };
         ensure!(is_first && ids.insert(id), "{entry} alerted twice: {raw}");
     }
@@ -164,7 +164,7 @@ pub fn check_live(
         let is_live = |it: &&ListedAlert| {
             it.indicator.as_ref() == Some(entry) && !it.historical && delivered.contains(&it.id)
         };
-        let live = BTreeSet::from_iter(alerts.iter().filter(is_live).map(|alert| alert.raw.clone()));
+        let live = BTreeSet::from_iter(alerts.iter().filter(is_live).map(|alert| alert.raw.to_string()));
         later.difference(&live).try_for_each(|line| bail!("{entry} did not alert live on {line}"))?;
     }
     Ok(())
