@@ -4,8 +4,12 @@
 
 **How it showed.** A watched feed's download breaks off at a line's end, after 55% of it. It is taken with exit code 0, and a hit of a dropped indicator never pages, even when the whole feed is back. Breaks "a watched list raises exactly one alert for each line and indicator". Control: a cut after 45% is refused, and the hit pages.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: not traced.
+**Cause.** `lists/src/update/plausible.rs` doubted only a file that lacked over half of the list, or that ended within a line.
 
-**It stands.** No fix has been tried.
+**Fix.** A list remembers the entry that its last whole file ended with. A file that lacks it and brings nothing new is refused for a watched list, unless `--yes` is given. A hash of the last file would not do, since a prefix of any length must be recognised, and feeds change their comments with each download.
 
-**Test.** `known_issue_feed_cut_at_a_line_end_drops_indicators`, which is expected to fail.
+**Cost.** A watched feed that really loses its last entries, and gains none, needs `--yes`.
+
+**What is left** is a true look-alike: a cut download that has new entries too has the same bytes as a feed that is sorted newest first and drops its oldest. Such feeds are common, so that file is taken.
+
+**Test.** `a_watched_feed_that_is_cut_at_any_lines_end_changes_nothing`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{Register, RegisterChange, RegisterUpdate, Snapshot};
 use spoor_model::names::covers;
-use spoor_model::{Level, ObjectId, RuleInfo, Seq, Source, Timestamp};
+use spoor_model::{Level, ObjectId, RuleInfo, Seq, Source, Timestamp, Trailing};
 
 use crate::blobs::{decode, encode, sound_body};
 use crate::entry::{Added, EntryId, Rank, Second};
@@ -83,6 +83,9 @@ pub struct List {
     pub(crate) parts: Vec<Part>,
     /// Of just these parts.
     pub(crate) large_table: Option<LargeTable>,
+    /// The one that the last whole file ended with, which a download that is cut lacks.
+    #[serde(skip_serializing_if = "Trailing::is_default")]
+    pub(crate) last_entry: Trailing<Option<EntryId>>,
 }
 
 /// The blobs of a list's [copy for `lookup`](crate::large_table).

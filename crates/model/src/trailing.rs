@@ -3,7 +3,7 @@
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// The last part of a value that is stored or sent, which earlier releases neither write nor read.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Trailing<T>(pub T);
 
 impl<T: Default + PartialEq> Trailing<T> {

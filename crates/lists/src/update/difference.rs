@@ -79,6 +79,8 @@ pub(super) struct Difference {
     new: [HashSet<EntryId>; 2],
     passed_over: IndexMap<String, (usize, String)>,
     pub likeness: Likeness,
+    /// Of the file, but for repeats.
+    pub last_entry: Option<EntryId>,
     /// For each old part.
     pub removed: Vec<Marks>,
     /// Still to be written.
@@ -155,7 +157,10 @@ impl Difference {
 
     /// If another has the entry of its indicator, it is still a key with its own row, and may be a [reserve](super::reserves).
     fn add_statement(&mut self, entry: FeedEntry, found: (EntryId, Option<usize>)) {
-        let Err((entry, taken)) = self.add_entry(entry, found) else { return };
+        let Err((entry, taken)) = self.add_entry(entry, found) else {
+            self.last_entry = Some(found.0);
+            return;
+        };
         if !entry.is_indicator {
             return;
         }
@@ -214,6 +219,12 @@ impl Difference {
 
     pub fn listed(&self) -> u64 {
         self.changes.added + self.changes.changed + self.changes.unchanged
+    }
+
+    /// Whether the file brings nothing new, and lacks this entry of the list.
+    pub fn stops_before(&self, entry: EntryId) -> bool {
+        let place = self.known.binary_search_by_key(&entry, |known| known.id);
+        self.changes.added == 0 && place.is_ok_and(|it| self.known[it].fate == Fate::Leaves)
     }
 
     /// Comes after the feed. Gives the indicators that leave, if an earlier file may have reserves for them.

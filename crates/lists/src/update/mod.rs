@@ -155,7 +155,8 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
     }
     check_not_empty(&difference, only_adds)?;
     let leaving = difference.finish();
-    let Difference { mut likeness, mut removed, mut changes, .. } = { difference };
+    let stops_short = draft.list.last_entry.0.is_some_and(|it| difference.stops_before(it));
+    let Difference { mut likeness, last_entry, mut removed, mut changes, .. } = { difference };
     changes.removed -= promote(blobs, &mut draft, leaving, &mut removed).await?;
     changes.read_as = reader.format();
     changes.warnings.splice(..0, reader.warnings());
@@ -163,9 +164,9 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
         draft.list.likeness.kinds.append(&mut likeness.kinds);
     } else {
         likeness.ends_with_a_line = reader.ends_with_a_line();
-        let doubt = plausible::doubt(&draft.list, &likeness, changes.removed);
+        let doubt = plausible::doubt(&draft.list, &likeness, changes.removed, stops_short);
         doubt.filter(|_| !update.is_confirmed).map_or(Ok(()), |it| Err(ListsError::Doubtful(it)))?;
-        draft.list.likeness = likeness;
+        (draft.list.likeness, draft.list.last_entry.0) = (likeness, last_entry);
     }
     let file = reader.into_file();
     draft.finish(removed).await?;

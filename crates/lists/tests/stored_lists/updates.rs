@@ -159,3 +159,30 @@ async fn the_chosen_columns_stay_with_the_list() {
     );
     assert_eq!(rig.add(&Update { columns: Some(Vec::new()), ..watched() }, file).await.unwrap().added, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_watched_feed_that_is_cut_at_any_lines_end_changes_nothing() {
+    let plain = |n: u8| format!("10.0.0.{n}\n");
+    let row = |n: u8| format!("{}10.0.0.{n},seen\n", if n == 0 { "ip,note\n" } else { "" });
+    let object = |n: u8| format!("{{\"ip\":\"10.0.0.{n}\"}}\n");
+    for line in [&plain as &dyn Fn(u8) -> String, &row, &object] {
+        let rig = Rig::start(Limits::default()).await;
+        let update = Update { is_confirmed: false, ..watched() };
+        // A feed may repeat an entry at its end.
+        rig.add(&update, &String::from_iter((0..40).chain([1]).map(line))).await.unwrap();
+        for kept in 2..40 {
+            let cut = rig.add(&update, &String::from_iter((0..kept).map(line))).await;
+            assert!(matches!(cut, Err(ListsError::Doubtful(_))), "{kept}: {cut:?}");
+        }
+        // What was appended is in no download.
+        rig.add(&Update { append: true, ..update.clone() }, "10.9.9.9\n").await.unwrap();
+        assert!(rig.add(&update, &String::from_iter((0..30).map(line))).await.is_err());
+        let shrinks = async |update: &Update, numbers: Vec<u8>| {
+            rig.add(update, &String::from_iter(numbers.into_iter().map(line))).await.unwrap().removed
+        };
+        assert!(shrinks(&update, (0..20).chain(22..40).collect()).await >= 3, "entries from the middle");
+        assert_eq!(shrinks(&update, [0, 99].into_iter().chain(1..20).chain(22..38).collect()).await, 2);
+        assert_eq!(shrinks(&watched(), (0..20).collect()).await, 17, "it is confirmed");
+        assert_eq!(shrinks(&Update { watch: Some(false), ..update }, (0..19).collect()).await, 1);
+    }
+}
