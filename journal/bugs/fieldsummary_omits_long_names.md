@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: records/src/record/field_names.rs:154 (names of over 256 bytes are dropped without a mark).
 
-**It stands.** No fix has been tried.
+**Fix.** No name is dropped. One of up to 1,024 bytes is whole. A longer one is cut and ends in `…`, which keeps the cost of deep nesting linear. The values under a cut name are not counted, since they belong to several keys, and the index needs each value with its own key. Refusing such a line was rejected, as one planted key would stop `fieldsummary` for a source.
 
-**Test.** `known_issue_fieldsummary_omits_long_names`, which is expected to fail.
+**What is left.** Summaries that 0.5.0 wrote lack these names until the source is indexed again. So a count by such a name is still a scan.
+
+**Test.** `a_long_name_is_listed_whole_and_one_beyond_the_limit_by_its_start`.

@@ -72,24 +72,24 @@ impl FieldSummary {
         }
         self.records += 1;
         let (Self { fields, bytes, records, names }, nodes) = (self, record.nodes());
-        let mut add = |name: &[u8], is_sure: bool, path: u32, kind: Kind, text: &[u8]| {
+        let mut add = |name: &[u8], is_sure: bool, path: u32, kind: Kind, text: Option<&[u8]>| {
             let line = || Tally { lines: 1, is_quoted: kind == Kind::String, record: *records };
             let field = field(fields, name, is_sure && !matches!(kind, Kind::Null | Kind::Object), bytes);
             let (last_record, last_path) = std::mem::replace(&mut field.last_seen, (*records, path));
             // Where one line has the name at two paths, which is meant depends on how a query spells it.
             let is_ambiguous = !is_sure || last_record == *records && last_path != path;
-            if is_ambiguous || text.len() > VALUE_BYTES_MAX {
+            if is_ambiguous || text.is_none_or(|it| it.len() > VALUE_BYTES_MAX) {
                 field.give_up(bytes);
             }
             if kind != Kind::Null {
                 field.lines.add(line());
-                field.add_value(text, line(), bytes);
+                field.add_value(text.unwrap_or_default(), line(), bytes);
             }
         };
         // Their paths count down from the last, which no record's reach.
         for (input, path) in context.fields.iter().zip((0..=u32::MAX).rev()) {
             input.for_each(record, context, |value| {
-                let mut add = |kind, text: &[u8]| add(input.name().as_bytes(), true, path, kind, text);
+                let mut add = |kind, text: &[u8]| add(input.name().as_bytes(), true, path, kind, Some(text));
                 match value {
                     Scalar::Text { bytes, bare } => {
                         add(if bare { Kind::Number } else { Kind::String }, bytes)
@@ -101,7 +101,8 @@ impl FieldSummary {
         let is_hidden = |name: &[u8]| context.fields.iter().any(|it| it.name().as_bytes() == name);
         let add_own = |node, _: &[u8], path, names: &[spoor_records::FieldName]| {
             for name in names.iter().filter(|it| !is_hidden(&it.spelling)) {
-                add(&name.spelling, name.is_sure, path, nodes.kind(node), nodes.value(node).bytes);
+                let text = (!name.is_cut()).then(|| nodes.value(node).bytes);
+                add(&name.spelling, name.is_sure, path, nodes.kind(node), text);
             }
         };
         names.each(nodes, add_own).ok_or(TooLarge::Names)

@@ -12,8 +12,10 @@ use std::collections::HashMap;
 use crate::table::view::are_same;
 use crate::{FieldPath, RecordNodes};
 
-/// Longer names are not given, or deep nesting would cost the square of its size.
-const NAME_BYTES_MAX: usize = 256;
+/// Longer names are cut, or deep nesting would cost the square of its size.
+const NAME_BYTES_MAX: usize = 1024;
+/// The summaries of format 6 lack longer names, and do not say so.
+const COVERED_NAME_BYTES_MAX: usize = 256;
 const PATHS_MAX: usize = 1 << 14;
 const TOP: u32 = 0;
 /// The top of a CloudWatch event whose message gave fields. Those answer to `message.` too, if it is spelt just so.
@@ -68,6 +70,13 @@ pub struct FieldName {
     pub spelling: Box<[u8]>,
 }
 
+impl FieldName {
+    /// Whether it stands for all the longer names that start so.
+    pub fn is_cut(&self) -> bool {
+        self.spelling.len() > NAME_BYTES_MAX
+    }
+}
+
 impl Default for FieldNames {
     fn default() -> Self {
         let message = FieldName { spelling: (*b"message").into(), ..FieldName::default() };
@@ -81,7 +90,7 @@ impl FieldNames {
     /// Whether all the values at this path are given under its name.
     pub fn covers(path: &FieldPath) -> bool {
         let special = [FieldPath::IN_LINE, FieldPath::OF_SHIPPER, FieldPath::IN_USER_DATA];
-        path.as_str().len() <= NAME_BYTES_MAX && !special.iter().any(|it| path.as_str().contains(it))
+        path.as_str().len() <= COVERED_NAME_BYTES_MAX && !special.iter().any(|it| path.as_str().contains(it))
     }
 
     /// Whether a new one should take its place, so that later records find room.
@@ -122,7 +131,7 @@ impl FieldNames {
 
     #[inline(never)]
     fn follow(&mut self, before: u32, parent: Parent, key: &[u8]) -> Option<u32> {
-        // No name comes of a longer key, so such keys need not be told apart.
+        // Longer keys that start alike have the same names.
         let key = &key[..key.len().min(NAME_BYTES_MAX + 1)];
         self.sought.clear();
         self.sought.extend_from_slice(&parent.0.to_le_bytes());
@@ -146,11 +155,14 @@ impl FieldNames {
         let above = self.paths[path as usize].names.iter();
         let longer = above.map(|name| ([&name.spelling, &b"."[..], key].concat(), name.is_sure));
         let own = (is_wrapper || path == TOP).then(|| (key.to_vec(), true));
-        let numbered = |(spelling, is_sure): (Vec<u8>, bool)| {
+        let numbered = |(mut spelling, is_sure): (Vec<u8>, bool)| {
+            if spelling.len() > NAME_BYTES_MAX {
+                spelling.splice(NAME_BYTES_MAX.., "…".bytes());
+            }
             let unused = self.name_numbers.len() as u32;
             let number = *self.name_numbers.entry(spelling.to_ascii_lowercase().into()).or_insert(unused);
             FieldName { number, is_sure, spelling: spelling.into() }
         };
-        longer.chain(own).filter(|(spelling, _)| spelling.len() <= NAME_BYTES_MAX).map(numbered).collect()
+        longer.chain(own).map(numbered).collect()
     }
 }

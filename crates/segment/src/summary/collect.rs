@@ -156,7 +156,7 @@ impl Collector {
         self.names.each(nodes, |node, key, path, names| {
             let slot =
                 Slot { node: node as u32, column: 0, field_hash: field_hash(key), kind: nodes.kind(node) };
-            if slot.kind == Kind::Null || names.is_empty() {
+            if slot.kind == Kind::Null {
                 plan.uncounted.extend(slot.if_scalar());
             }
             for name in names {
@@ -165,6 +165,8 @@ impl Collector {
                 column.repeats = column.schema == number;
                 // Where one line has the name at two paths, which is meant depends on how a query spells it.
                 column.variety.is_given_up |= !name.is_sure || column.repeats && column.path != path;
+                // Its values are of several keys, and the index needs each with its own.
+                column.variety.is_given_up |= name.is_cut();
                 // An object's fields are counted, which is enough. And `[]` is a key of a group, but no value to a measure.
                 column.variety.is_given_up |= slot.kind == Kind::Object;
                 let is_listed = name.is_sure && !matches!(slot.kind, Kind::Null | Kind::Object);

@@ -319,6 +319,20 @@ async fn a_block_with_too_long_a_value_or_too_many_names_costs_only_itself() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_name_is_listed_whole_and_one_beyond_the_limit_by_its_start() {
+    let (mut texts, mut bucket) = (Texts::new(1), Bucket::new(1));
+    let (long, endless) = ("l".repeat(1000), "e".repeat(1024));
+    let line = format!(r#"{{"{long}":{{"user":"ann"}},"{endless}":{{"a":"x","b":{{"c":"x"}}}}}}"#) + "\n";
+    let files = [LogFile::new(&mut texts.0, 0, line.repeat(9).into(), 1 << 20)];
+    let meta = bucket.index(&files).await;
+    assert_eq!(compare_fields(&bucket, &meta, &files, &Scope::ALL).await, 1);
+    let mut listed = BTreeSet::new();
+    let note = |it: CountedField<'_>| listed.extend(it.is_listed.then(|| (it.name.to_vec(), it.lines)));
+    assert!(bucket.open(&meta).count_fields(&Scope::ALL, |_, _| true, note).await.unwrap().is_empty());
+    assert!(listed == [format!("{long}.user"), format!("{endless}…")].map(|it| (it.into_bytes(), 9)).into());
+}
+
+#[tokio::test(start_paused = true)]
 #[ignore = "needs SPOOR_TEST_DATA"]
 async fn every_name_in_real_logs_is_counted_as_a_scan_counts_it() {
     let logs = std::path::PathBuf::from(std::env::var("SPOOR_TEST_DATA").unwrap()).join("logs");
