@@ -572,8 +572,10 @@ impl Gather {
     /// those of any source, which a confined caller must not learn of.
     fn is_over_limit(&self) -> bool {
         let is_foreseen = self.question.reads_all_it_finds() && !self.selection.confined;
-        self.done.scanned_bytes >= self.question.scan_limit
-            || is_foreseen && self.done.bytes_found > self.question.scan_limit
+        let limit = self.question.scan_limit;
+        // The bytes found are reckoned from average blocks, which may be other sources'.
+        self.done.scanned_bytes >= limit
+            || is_foreseen && self.done.bytes_found > limit && !self.selection.covers_at_most(limit)
     }
 
     /// The most that its pieces and the slices under way may take.

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use spoor_search::*;
 use tokio::time::{sleep, timeout};
 
-use crate::logs::{BUSY, file, in_time_order, scan};
+use crate::logs::{BUSY, at, file, in_time_order, scan};
 use crate::rig::{Answer, Rig, request};
 
 async fn cluster(nodes: usize, config: Config) -> Rig {
@@ -110,6 +110,35 @@ async fn the_scan_limit_refuses_or_stops_a_query_unless_it_is_raised() {
     for query in ["* | count".to_owned(), format!("{BUSY} | count")] {
         assert_eq!(rig.search(request(&query)).await.summary.status, Status::Complete);
     }
+}
+
+/// One segment, in which `web` has 300 files of one line, a second apart, and `auth` has large ones.
+async fn tiny_files_beside_large_ones() -> Rig {
+    let mut rig = Rig::with(1, Config::default()).await;
+    let tiny = (0..300).map(|n| file(2 * n + 1, 1, n as i64..n as i64 + 1));
+    rig.publish(vec![tiny.chain((0..4).map(|n| file(2 * n, 4000, 0..300))).collect()]).await;
+    rig
+}
+
+async fn assert_complete_within_twice_its_need(rig: &Rig, asked: SearchRequest) {
+    let whole = rig.search(asked.clone()).await;
+    let max_scan_bytes = Some(2 * whole.summary.stats.scanned_bytes);
+    let limited = rig.search(SearchRequest { max_scan_bytes, ..asked }).await;
+    assert_eq!((limited.summary.status, limited.rows), (Status::Complete, whole.rows));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_fits_the_scan_limit_is_not_stopped_for_its_neighbours_size() {
+    let asked = request("@source=web user=user* | count by user, ip");
+    assert_complete_within_twice_its_need(&tiny_files_beside_large_ones().await, asked).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "a known issue: the blocks that are found are taken to be of average size"]
+async fn known_issue_a_part_of_a_source_of_tiny_files_fits_the_scan_limit() {
+    let asked = request("@source=web (user=user1* OR user=user2x) | count by user, ip");
+    let asked = SearchRequest { from: Some(at(200)), ..asked };
+    assert_complete_within_twice_its_need(&tiny_files_beside_large_ones().await, asked).await;
 }
 
 #[tokio::test(start_paused = true)]
