@@ -13,7 +13,7 @@ use crate::{Cloud, Location, Store, object_path};
 
 const HTTP_DATE_STEP: Duration = Duration::from_secs(1);
 
-/// The date of a bucket's last reply to a listing or a HEAD, when that was asked for, and when it was read. The
+/// The date of a bucket's last reply to a listing, a HEAD or a poll, when that was asked for, and when it was read. The
 /// store dated it somewhere between, and a busy node may read it seconds later.
 #[derive(Default)]
 pub(crate) struct BucketClock(Mutex<Option<(Timestamp, Instant, Instant)>>);
@@ -41,7 +41,7 @@ fn time_by((date, asked, arrived): (Timestamp, Instant, Instant)) -> TimeRange {
 
 impl Cloud {
     /// The earliest and the latest that it can be now, by the clock that dates the files there. It makes no
-    /// request, so a bucket must have answered a listing or a HEAD.
+    /// request, so a bucket must have answered a listing, a HEAD or a poll.
     pub fn time_at(&self, location: &Location, access: &Access) -> Option<TimeRange> {
         match location {
             Location::Bucket { provider, bucket, .. } => {

@@ -209,6 +209,26 @@ async fn requests_are_signed_by_the_stores_clock_once_it_has_refused_ours() {
 }
 
 #[tokio::test]
+async fn a_reader_that_only_polls_an_object_learns_that_the_stores_clock_was_set() {
+    let (reply, access) = (Arc::new(Mutex::new((200, 0))), Access::default());
+    let answer = reply.clone();
+    let dated = move |_: &str| {
+        let (status, hour) = *answer.lock();
+        (status, format!("{OBJECT}Date: Thu, 01 Jan 1970 0{hour}:00:00 GMT\r\n"), "")
+    };
+    let cloud = cloud_at(&server(dated).await);
+    let store = cloud.open("s3://b", &access).unwrap();
+    for (status, hour) in [(200, 5), (304, 3), (200, 1)] {
+        *reply.lock() = (status, hour);
+        let (if_none_match, extensions) = (Some("\"0\"".into()), spoor_store::sent_once());
+        let options = object_store::GetOptions { if_none_match, extensions, ..Default::default() };
+        assert_eq!(store.get_opts(&object_path("a"), options).await.is_ok(), status == 200);
+        let time = cloud.time_at(&spoor_store::Location::parse("s3://b").unwrap(), &access);
+        assert_eq!(time.map(|it| it.from.seconds() / 3600), Some(hour));
+    }
+}
+
+#[tokio::test]
 async fn only_a_refusal_that_blames_the_rate_counts_as_throttling() {
     for (body, kind) in [
         ("<Error><Code>SlowDown</Code></Error>", RefusalKind::Throttled),

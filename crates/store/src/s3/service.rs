@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, RANGE, USER_AGENT};
+use http::header::{CONTENT_LENGTH, DATE, ETAG, HOST, IF_NONE_MATCH, RANGE, USER_AGENT};
 use http::{HeaderMap, HeaderValue, Method, Uri};
 use hyper_util::client::proxy::matcher::Matcher;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
@@ -222,6 +222,7 @@ impl HttpService for Service {
         if request.extensions().get::<SentOnce>().is_some() {
             return Ok(match *request.method() {
                 Method::PUT => self.send_and_read(&request).await?,
+                _ if request.headers().contains_key(IF_NONE_MATCH) => self.poll(&request).await?,
                 _ => self.send(&request).await?,
             });
         }
@@ -289,6 +290,17 @@ impl Service {
             status.as_u16(),
             self.grants.provider.store_name()
         ))
+    }
+
+    /// Every node polls the catalog's head, and may ask the index's bucket nothing else for days. So that keeps its
+    /// idea of the store's clock fresh.
+    async fn poll(&self, request: &HttpRequest) -> Result<HttpResponse, Refusal> {
+        let asked = tokio::time::Instant::now();
+        let reply = self.send(request).await?;
+        if reply.status().is_success() || reply.status() == http::StatusCode::NOT_MODIFIED {
+            reply.headers().get(DATE).inspect(|date| self.learnt.clock.note(date, asked));
+        }
+        Ok(reply)
     }
 
     /// A body that breaks off is then a failed try like any other.
