@@ -189,7 +189,8 @@ impl Catalog {
         self.node.releases().await.unwrap_or_default()
     }
 
-    /// Returns once the cluster has started a format that this node does not know. It can then only stop.
+    /// Returns once the cluster has started a format that this node does not know, or has [left it behind](CatalogError::LeftBehind).
+    /// It can then only stop.
     pub async fn outdated(&self) -> CatalogError {
         let mut refusals = self.node.replica.outdated.subscribe();
         let refusal = refusals.wait_for(Option::is_some).await.ok().and_then(|it| it.clone());

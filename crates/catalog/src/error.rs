@@ -10,6 +10,8 @@ pub enum CatalogError {
     /// It passes if this node's own history comes back.
     #[error("another catalog, or an earlier state of it, was put in this one's place; restart every node")]
     Displaced,
+    #[error("this node has missed so many changes of leader that it cannot go on from what it knew")]
+    LeftBehind,
     /// An object that an older head named is gone. A newer head may no longer need it.
     #[error("the catalog object {0} is missing")]
     Missing(String),

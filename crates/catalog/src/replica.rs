@@ -233,6 +233,9 @@ impl Replica {
         let known = self.view();
         let Some(stored) = self.bucket.head_unless(&known.etag).await? else { return Ok(()) };
         if !stored.head.descends_from(&known.head) {
+            if stored.head.has_forgotten(&known.head) {
+                self.outdated.send_replace(Some(CatalogError::LeftBehind));
+            }
             return Err(CatalogError::Displaced);
         }
         if stored.head.write > known.head.write {

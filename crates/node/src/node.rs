@@ -252,7 +252,7 @@ impl RunningNode {
         self.server.address()
     }
 
-    /// Returns once the cluster has started a format that this program does not know.
+    /// Returns once the cluster has started a format that this program does not know, or has left this node behind.
     pub async fn outdated(&self) -> anyhow::Error {
         self.catalog.outdated().await.into()
     }

@@ -8,7 +8,7 @@ use spoor_net::NodeAddress;
 use crate::state::{Commit, State, adopt_reading};
 use crate::{CatalogError, SEVENTH, codec};
 
-/// A node that sleeps through more changes of leader than this can no longer tell a fork.
+/// A node that sleeps through more changes of leader than this can no longer tell a fork, and starts afresh.
 const TERMS_KEPT: usize = 32;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -190,6 +190,12 @@ impl Head {
     pub fn shares_history_with(&self, mark: Mark) -> bool {
         let term_then = self.terms.iter().rfind(|term| term.first_write <= mark.write).copied();
         self.identity == mark.identity && term_then == mark.term
+    }
+
+    /// Whether that head of this catalog is from before all the terms that are kept.
+    pub fn has_forgotten(&self, earlier: &Self) -> bool {
+        self.identity == earlier.identity
+            && self.terms.first().is_some_and(|it| it.first_write > earlier.write)
     }
 
     pub fn descends_from(&self, earlier: &Self) -> bool {

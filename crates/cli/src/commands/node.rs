@@ -2,11 +2,14 @@
 
 use std::io::IsTerminal;
 use std::num::NonZeroUsize;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use spoor_catalog::CatalogError;
 use spoor_node::{Config, RunningNode};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -211,7 +214,19 @@ pub fn run(args: Args, bootstrap_token: Option<String>) -> Result<()> {
         .build()?;
     let served = runtime.block_on(serve(config, args.stop_with_stdin));
     runtime.shutdown_background();
-    served
+    match served {
+        Err(cause) if matches!(cause.downcast_ref(), Some(CatalogError::LeftBehind)) => {
+            Err(start_afresh(&cause))
+        }
+        served => served,
+    }
+}
+
+/// Nothing that it has in memory may be kept, since that could be of another history. Returns only if it fails.
+fn start_afresh(cause: &anyhow::Error) -> anyhow::Error {
+    tracing::warn!("{cause}, so it starts afresh");
+    let mut args = std::env::args_os();
+    Command::new("/proc/self/exe").arg0(args.next().unwrap_or_default()).args(args).exec().into()
 }
 
 async fn serve(config: Config, stop_with_stdin: bool) -> Result<()> {

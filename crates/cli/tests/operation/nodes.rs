@@ -49,6 +49,24 @@ async fn a_node_that_wakes_gives_no_low_lag_for_a_source_that_it_had_not_heard_o
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_sleeps_through_more_leaders_than_the_head_recalls_catches_up() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let sleeper = Node::start_restartable(&cluster.setup).await.unwrap();
+    sleeper.process.signal_family(spoor_lab::harness::Signal::SIGSTOP);
+    for _ in 0..33 {
+        cluster.restart().await.unwrap();
+        wait_for("a leader", PATIENCE, || cluster.client(0).leader()).await.unwrap();
+    }
+    add_log(&cluster, "app", "hello\n").await;
+    cluster.wait_until_indexed().await.unwrap();
+    sleeper.process.signal_family(spoor_lab::harness::Signal::SIGCONT);
+    let ask = || async { Ok(sleeper.client.search("hello").await.ok()) };
+    let answer = wait_for("an answer", PATIENCE, ask).await.unwrap();
+    assert_eq!(answer.complete_lines().unwrap().len(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_file_dated_in_the_future_does_not_make_its_source_look_alive() {
     let scratch = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
