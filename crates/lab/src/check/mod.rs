@@ -183,14 +183,14 @@ pub async fn check(args: &Args) -> anyhow::Result<Verdict> {
 async fn record_history(args: &Args, recorder: &Arc<Recorder>) -> anyhow::Result<()> {
     if let Some(store) = &args.store {
         let session = record::Session::prepare(args, args.servers.clone(), store, recorder).await?;
-        session.load().await?;
+        session.load(async { Ok(()) }).await?;
         session.settle().await;
         return Ok(());
     }
     let cluster = local::Cluster::start(args, recorder).await?;
     let session = record::Session::prepare(args, cluster.servers(), &cluster.store(), recorder).await?;
     let faults = async { if args.calm { Ok(()) } else { cluster.torment(args, &session.load_ended).await } };
-    tokio::try_join!(session.load(), faults, cluster.upgrade(args, &session.load_ended))?;
+    tokio::try_join!(session.load(cluster.upgrade(args, &session.load_ended)), faults)?;
     session.settle().await;
     cluster.record_crashes();
     Ok(())

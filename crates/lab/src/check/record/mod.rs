@@ -119,8 +119,11 @@ impl Session {
         logs::SOURCES.into_iter().chain([PROBE_SOURCE]).map(|name| self.api.scope.full_name(name))
     }
 
-    /// Returns once every call has ended.
-    pub async fn load(self: &Arc<Self>) -> anyhow::Result<()> {
+    /// It lasts at least as long as what it is `meant_for`, and returns once every call has ended.
+    pub async fn load(
+        self: &Arc<Self>,
+        meant_for: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
         let seeds = &mut SmallRng::seed_from_u64(self.args.seed);
         let landing = self.keep_calling(self.args.files_per_second, fork(seeds), |session, mut random| {
             let action = session.producers.lock().next(session.recorder.now(), &mut random);
@@ -165,19 +168,20 @@ impl Session {
             session.ask_detached(random).await;
         });
         let ending = async {
-            pause(self.args.seconds, &self.load_ended).await;
+            let (_, outcome) = tokio::join!(pause(self.args.seconds, &self.load_ended), meant_for);
             let latest = self.recorder.now() + self.args.overtime;
             while !self.recorder.has_met_enough() && self.recorder.now() < latest {
                 pause(1.0, &self.load_ended).await;
             }
             self.load_ended.cancel();
+            outcome
         };
         let searching = async { tokio::join!(asking, repeating, needles, twins, jobs, stampedes) };
-        let (.., expired, operated) =
+        let (.., ended, expired, operated) =
             tokio::join!(landing, large, searching, decay, router_decay, ending, expiring, operating);
         self.calls.close();
         self.calls.wait().await;
-        operated.and(expired)
+        operated.and(expired).and(ended)
     }
 
     /// Open loop: a call that hangs on a paused node holds up no other.
