@@ -32,8 +32,10 @@ function choiceOf(words, order) {
   const [, compare] = ORDERS[order] ?? ORDERS[""];
   const holds = (/** @type {string} */ text) => folded(text).includes(folded(words));
   return {
-    wants: ({ title, rule, tags, raw }) =>
-      !words || holds(`${title} ${rule} ${tags}`) || [...readings(raw)].some(({ text }) => holds(text)),
+    wants: ({ title, rule, tags, indicator = "", raw }) =>
+      !words ||
+      holds(`${title} ${rule} ${tags} ${indicator}`) ||
+      [...readings(raw)].some(({ text }) => holds(text)),
     compare: (a, b) => compare(a, b) || Date.parse(b.time) - Date.parse(a.time),
   };
 }
@@ -205,10 +207,8 @@ export function alertsView(main, params, signal) {
       const { name, message } = /** @type {Error} */ (error);
       if (name === "AbortError") return;
       seen = undefined;
-      fill(
-        notice,
-        h("pre", { className: "bad", role: "alert" }, `What is shown may be out of date: ${message}`),
-      );
+      const doubt = mayPass(error) ? "What is shown may be out of date: " : "";
+      fill(notice, h("pre", { className: "bad", role: "alert" }, doubt + message));
     } finally {
       if (reading === mine) reading = undefined;
     }
@@ -264,7 +264,12 @@ function showAlert(main, id, signal) {
 
 /** A rule that does not exist has no alerts, which must not look like a quiet one. @param {Record<string, string>} state @param {AbortSignal} signal */
 async function explainEmpty(state, signal) {
-  const rules = state.rule ? await listOf("rules", { signal }).catch(() => null) : null;
+  const ofList = (/** @type {any} */ { name }) => ({ id: `list/${name}`, title: name });
+  const saved = () =>
+    state.rule.startsWith("list/")
+      ? listOf("lists", { signal }).then((all) => all.map(ofList))
+      : listOf("rules", { signal });
+  const rules = state.rule ? await saved().catch(() => null) : null;
   if (!rules || rules.some(({ id }) => id === state.rule))
     return h("div", "empty", "No such alert has been recorded.");
   const titled = rules.filter(({ title }) => folded(title).includes(folded(state.rule)));
@@ -292,15 +297,19 @@ const isPending = (alert) => Object.values(alert.delivery ?? {}).includes("pendi
 
 /** @param {HTMLElement} element @param {any} alert */
 function withDelivery(element, alert) {
+  // A row may have room for only the first.
+  const waitingFirst = Object.entries(alert.delivery ?? {}).sort(
+    ([, a], [, b]) => Number(b === "pending") - Number(a === "pending"),
+  );
   const states = [
-    ...Object.entries(alert.delivery ?? {}).map(([name, state]) => `${name}: ${state}`),
+    ...waitingFirst.map(([name, state]) => `${name}: ${state}`),
     ...Object.entries(alert.former_delivery ?? {}).map(([name, state]) => `${name} (removed): ${state}`),
   ];
   const delivery =
     states.join(", ") || (alert.unrouted && (alert.historical ? "withheld" : "no destination"));
   update(
     /** @type {Element} */ (element.querySelector(".delivery")),
-    h("span", isPending(alert) ? "warn" : "quiet", delivery),
+    h("span", { className: isPending(alert) ? "warn" : "quiet", title: delivery || "" }, delivery),
   );
   return withState(element, alert);
 }
@@ -324,7 +333,12 @@ function alertRow(alert, signal) {
   const summary = [
     timeOf({ time: alert.time, time_guessed: alert.time_guessed || alert.times_guessed }),
     h("span", `level ${alert.level}`, alert.level),
-    h("span", { className: "title", title: alert.title }, alert.title),
+    h(
+      "span",
+      { className: "title", title: alert.title },
+      alert.indicator && `${alert.indicator} · `,
+      alert.title,
+    ),
     h("span", "source", alert.source),
     h("span", "grow quiet", alert.raw.slice(0, 300)),
     h("span", "delivery"),
@@ -333,6 +347,7 @@ function alertRow(alert, signal) {
   const element = row(summary, () => {
     /** @type {[string, import("./dom.js").One][]} */
     const facts = [
+      ["title", alert.title],
       ["rule", h("a", { href: linkToCause(alert) }, alert.rule)],
       ["version", !alert.indicator && String(alert.rule_version)],
       ["indicator", alert.indicator],

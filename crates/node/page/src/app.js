@@ -58,7 +58,13 @@ function signIn(failure) {
 /** @param {import("./status.js").Report} report */
 function showLag({ status, silence, refusal }) {
   const isKnown = status && !silence && !refusal && status.lag_seconds !== null;
-  const failed = status?.files_failed ? `, failed files: ${status.files_failed}` : "";
+  const cut = (status?.sources ?? []).reduce(
+    (/** @type {number} */ sum, /** @type {any} */ it) => sum + it.files_cut_short,
+    0,
+  );
+  const failed =
+    (status?.files_failed ? `, failed files: ${status.files_failed}` : "") +
+    (cut ? `, files cut short: ${cut}` : "");
   const late = (status?.destinations ?? []).filter(
     (/** @type {any} */ it) => it.backlog_seconds >= LAG_SECONDS_WORRYING,
   );

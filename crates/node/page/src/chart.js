@@ -85,7 +85,7 @@ export class Chart {
       try {
         const request = { ...this.#request, ...allowance };
         const rough = (await early?.counted) ?? (await countRoughly(request, outline, ofLines, options));
-        const counted = await refineCount(request, outline, rough, results.scans, options, (it) =>
+        const counted = await refineCount(request, outline, rough, results, options, (it) =>
           this.#drawCounted(it),
         );
         isOverLimit = counted.uncovered.some(needsScan);
@@ -111,9 +111,7 @@ export class Chart {
   /** @param {import("./timeline.js").Timeline} counted */
   #showCounted(counted) {
     // The count has met gaps that the pages of lines have not reached yet.
-    const hasMatches = (/** @type {import("./api.js").Uncovered} */ { from, to }) =>
-      counted.points.some(([at]) => at <= Date.parse(to) && at + counted.grain > Date.parse(from));
-    this.#results.addGaps([...counted.uncovered, ...(counted.lost ?? []).filter(hasMatches)]);
+    this.#results.addGaps([...counted.uncovered, ...(counted.lostMatches ?? [])]);
     this.#drawCounted(counted);
     const mayLack = counted.mayHoldLost || Boolean(counted.lost?.length);
     const lack = "Log files of this range were deleted, so some older matches may not be readable.";

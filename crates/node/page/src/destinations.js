@@ -1,10 +1,10 @@
 // The destinations view: who is sent which alerts.
 
 import { call, list, mayPass } from "./api.js";
-import { button, fill, h, oneAtATime, select, sentence, showFailure, table } from "./dom.js";
+import { button, fill, h, oneAtATime, select, sentence, showFailure, table, update } from "./dom.js";
 import { counted, LEVELS } from "./format.js";
 import { link } from "./route.js";
-import { whenNodeAnswers } from "./status.js";
+import { watchStatus, whenNodeAnswers } from "./status.js";
 
 /** @param {HTMLInputElement} box */
 const items = ({ value }) =>
@@ -98,10 +98,30 @@ export function destinationsView(main, _params, signal) {
     reload();
   }
 
+  /** For each destination, where the status says why its alerts wait. @type {Map<string, HTMLElement>} */
+  let troubles = new Map();
+  /** @type {any[]} */
+  let states = [];
+  function showTroubles() {
+    for (const { name, backlog, last_error } of states) {
+      const place = troubles.get(name);
+      if (place)
+        update(
+          place,
+          backlog > 0 && last_error && `${counted(backlog, "alert")} waiting: ${last_error.message}`,
+        );
+    }
+  }
+  watchStatus(({ status }) => {
+    states = status?.destinations ?? [];
+    showTroubles();
+  }, signal);
+
   /** @param {any} it */
   const cells = (it) => [
     [
       h("a", { href: link("alerts", { destination: it.name }) }, it.name),
+      troubles.get(it.name),
       ...(it.warnings ?? []).map((/** @type {string} */ warning) => sentence("warn", warning)),
     ],
     `${it.kind} at ${it.url}`,
@@ -112,7 +132,11 @@ export function destinationsView(main, _params, signal) {
   ];
   function reload() {
     list("destinations", { signal }).then(
-      (all) => fill(body, table(["Name", "Sends to", "Levels", "Tags", "Sources", ""], all.map(cells))),
+      (all) => {
+        troubles = new Map(all.map((it) => [it.name, h("div", "bad")]));
+        fill(body, table(["Name", "Sends to", "Levels", "Tags", "Sources", ""], all.map(cells)));
+        showTroubles();
+      },
       (error) => {
         showFailure(body)(error);
         if (mayPass(error)) whenNodeAnswers(reload, signal);

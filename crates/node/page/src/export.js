@@ -2,7 +2,7 @@
 
 import { answer, missing } from "./api.js";
 import { button, h } from "./dom.js";
-import { gapText, text } from "./format.js";
+import { counted, gapText, text } from "./format.js";
 import { inBackground } from "./tasks.js";
 
 const LINES_MAX = 1_000_000;
@@ -87,7 +87,7 @@ async function exportAnswer(format, { path, body: request, columns: ofRows, show
     ? ofRows
     : Object.keys(cells({ type: path === "search" ? "line" : "indicator" }));
   const onScreen = shown.events.filter(isResult).map(identity);
-  let [results, differs] = [0, false];
+  let [results, gone, differs] = [0, 0, false];
   /** @param {any} event */
   function take(event) {
     if (event.type === "progress") return onProgress(event);
@@ -96,6 +96,7 @@ async function exportAnswer(format, { path, body: request, columns: ofRows, show
     if (isResult(event)) {
       differs ||= results < onScreen.length ? onScreen[results] !== identity(event) : Boolean(shown.summary);
       results += 1;
+      gone += Number(Boolean(event.gone));
     } else if (!isNotSearched || format === "csv") return;
     const values = /** @type {Record<string, unknown>} */ (cells(event));
     rows.push(format === "csv" ? csvRow(columns.map((name) => values[name])) : `${JSON.stringify(event)}\n`);
@@ -120,6 +121,10 @@ async function exportAnswer(format, { path, body: request, columns: ofRows, show
     !isCut &&
       lacking.length > 0 &&
       `The export is partial, and lacks ${lacking.slice(0, GAPS_SHOWN_MAX).join("; ")}${more}.`,
+    // Programs read a CSV, so it has no column for that.
+    format === "csv" &&
+      gone > 0 &&
+      `The export has ${counted(gone, "line")} no longer in any file. JSON marks them.`,
     differs &&
       "The export differs from what is shown, since the logs have changed meanwhile. Search again to see the same.",
   ];

@@ -47,7 +47,7 @@ function ofSource(source, goneFiles) {
     ],
     source.files_cut_short > 0 && [
       `${counted(source.files_cut_short, "file")} of ${name} could be read only in part, so answers that may need the rest are partial.`,
-      `Put a whole copy in the file's place, or accept the loss with \`spoor source dismiss ${name}\`.`,
+      `Each is listed below. Put a whole copy in the file's place, or accept the loss with \`spoor source dismiss ${name}\`.`,
     ],
     lost > 0 && [
       `${counted(lost, "indexed file")} of ${name} can no longer be found, so answers that need their lines are partial.`,

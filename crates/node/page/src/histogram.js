@@ -80,7 +80,7 @@ export function histogram(zoom) {
     const total = points.reduce((sum, [, lines]) => sum + lines, 0);
     const extent = uncovered.some((gap) => gap.code === "limit")
       ? "shown, of more"
-      : uncovered.length
+      : uncovered.length && !lost.length && !mayHoldLost
         ? "in what was covered"
         : unreadable.length
           ? "indexed, of which some cannot be read"

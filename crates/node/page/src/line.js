@@ -1,8 +1,9 @@
 // One log line: a dense row that opens to its fields, its text and its neighbours.
 
-import { answer, missing } from "./api.js";
+import { answer, missing, Unreachable } from "./api.js";
 import { button, fill, h, inPortions, row, showFailure } from "./dom.js";
 import { count, time } from "./format.js";
+import { whenNodeAnswers } from "./status.js";
 import { valueButtons } from "./values.js";
 
 const ROW_CHARACTERS = 400;
@@ -10,8 +11,8 @@ const ROW_CHARACTERS = 400;
 const RECORD_MAX = 1e12;
 const NEIGHBOUR_CHARACTERS = 4000;
 const LEAD_CHARACTERS = 50;
-const NARROW_LEAD_CHARACTERS = 12;
-const WIDE_PIXELS = 1400;
+/** As style.css has them: a character, what stands beside a line's text, and the lines of a row on a phone. */
+const [CHARACTER_PIXELS, BESIDE_PIXELS, PHONE_PIXELS, PHONE_LINES] = [7.5, 600, 800, 2];
 const HIGHLIGHTED_CHARACTERS_MAX = 100_000;
 
 /** @typedef {import("./highlight.js").Finder | null} Finder */
@@ -31,9 +32,10 @@ function highlighted(text, places) {
 /** Starts near the first match, which in a long record would be out of sight. @param {string} raw @param {Finder} finder */
 function excerpt(raw, finder) {
   const places = placesIn(raw, finder);
-  const first = places[0]?.[0] ?? 0;
-  const lead = innerWidth < WIDE_PIXELS ? NARROW_LEAD_CHARACTERS : LEAD_CHARACTERS;
-  const from = first > 2 * lead ? first - lead : 0;
+  const [first, itsEnd] = places[0] ?? [0, 0];
+  const pixels = innerWidth > PHONE_PIXELS ? innerWidth - BESIDE_PIXELS : PHONE_LINES * innerWidth;
+  const room = Math.floor(pixels / CHARACTER_PIXELS);
+  const from = itsEnd > room ? Math.max(0, first - Math.min(LEAD_CHARACTERS, room >> 2)) : 0;
   const shown = places.filter(([start]) => start < from + ROW_CHARACTERS);
   const text = raw.slice(from, from + ROW_CHARACTERS);
   return [
@@ -96,13 +98,14 @@ export function evidence(line, finder, alert) {
     );
     around.append(...missing(summary).map((gap) => h("div", "bad", gap.reason)));
   }
+  const tryAround = () =>
+    showAround().catch((error) => {
+      showFailure(around)(error);
+      if (error instanceof Unreachable)
+        whenNodeAnswers(() => around.isConnected && tryAround(), reading.signal);
+    });
   const place = `${source}: ${file}, ${record > RECORD_MAX ? "header or comment" : `record ${record}`}${line.time_guessed ? " (its time is a guess)" : ""}`;
-  const bar = h(
-    "div",
-    "bar",
-    h("span", "quiet", place),
-    button("Surrounding lines", () => showAround().catch(showFailure(around))),
-  );
+  const bar = h("div", "bar", h("span", "quiet", place), button("Surrounding lines", tryAround));
   return [bar, around, h("pre", {}, highlighted(line.raw, placesIn(line.raw, finder)))];
 }
 

@@ -34,13 +34,15 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
   let [timer, holdsList] = [0, initialIsList];
 
   /** Several words may be either, so the guess can be overruled. */
-  function switchButton() {
+  function switchButton(isMistaken = false) {
     const flip = () => {
       holdsList = !holdsList;
       submit();
     };
     const label = holdsList ? "Run as one query" : "Sweep as a list";
-    return (holdsList || /[\s,;]/.test(input.value.trim())) && button(label, flip, "plain link");
+    return (
+      (holdsList || isMistaken || /[\s,;]/.test(input.value.trim())) && button(label, flip, "plain link")
+    );
   }
 
   async function check() {
@@ -70,7 +72,7 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
 
   /** @param {Refusal["details"]} mistake */
   function showMistake({ error, message, suggestion, span }) {
-    fill(reading, h("span", "bad", message ?? error), suggestion && ` · ${suggestion}`, switchButton());
+    fill(reading, h("span", "bad", message ?? error), suggestion && ` · ${suggestion}`, switchButton(true));
     if (!span) return;
     const encoded = new TextEncoder().encode(typed());
     const part = (/** @type {number} */ from, to = encoded.length) =>
@@ -84,6 +86,7 @@ export function queryBox(initial, initialIsList, scope, submit, signal) {
     clearTimeout(timer);
     timer = setTimeout(check, PAUSE_BEFORE_CHECK_MS);
   };
+  input.onscroll = () => (mirror.scrollTop = input.scrollTop);
   input.onkeydown = (event) => {
     if (event.key === "Escape") input.blur();
     if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;

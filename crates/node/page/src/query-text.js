@@ -23,6 +23,10 @@ export function quote(value, always) {
   return plain ? value : quoted;
 }
 
+/** Only a regular expression heeds case. @param {string} value */
+export const exactly = (value) =>
+  `/^${value.replace(/[\\^$.*+?()[\]{}|/]/g, "\\$&").replace(/\s/g, (it) => `\\u{${it.charCodeAt(0).toString(16)}}`)}$/`;
+
 /** @param {string} field @param {boolean} [always] */
 export function quoteField(field, always) {
   return /^[a-z_][^*]*$/i.test(field) ? quote(field, always) : `"${field.replaceAll('"', '""')}"`;

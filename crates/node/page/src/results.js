@@ -21,7 +21,7 @@ import { asQuery } from "./query-text.js";
 import { go, link } from "./route.js";
 import { requestScope } from "./scope.js";
 import { whenNodeAnswers } from "./status.js";
-import { valueButtons } from "./values.js";
+import { caseTwins, valueButtons } from "./values.js";
 
 export const TABLE_ROWS_MAX = 2000;
 const NOTICES_MAX = 100;
@@ -43,6 +43,8 @@ export class Results {
   scans = false;
   /** Whether any page has ended with its summary. */
   isAnswered = false;
+  /** Whether the node could not read the query. */
+  isMistyped = false;
   /** Of a search's query. @type {import("./query-text.js").Outline | undefined} */
   outline;
   /** Goes with each request, once the user has raised the limit on scans. @type {{max_scan_bytes?: number}} */
@@ -66,6 +68,19 @@ export class Results {
 
   /** Narrows what was asked by a condition. @type {(condition: string) => void} */
   refine = () => {};
+
+  /** That of a search which a click on this answer starts. @type {() => import("./values.js").State} */
+  nextScope = () => this.state;
+
+  /** @param {string} query */
+  #stateFor(query) {
+    return { ...this.nextScope(), column: undefined, ...asQuery(query) };
+  }
+
+  /** @param {string} query */
+  search(query) {
+    go("search", this.#stateFor(query));
+  }
 
   /** @param {import("./values.js").State} state @param {AbortSignal} signal */
   constructor(state, signal) {
@@ -112,6 +127,7 @@ export class Results {
         h("b", "bad", cancel.signal.aborted ? "Cancelled" : "Failed"),
         ": this is not the whole answer",
       );
+      this.isMistyped = error instanceof Refusal && Boolean(error.details.span);
       const failure = h("div");
       showFailure(failure)(/** @type {Error} */ (error));
       this.#showNotices(...failure.childNodes);
@@ -292,11 +308,11 @@ export class Results {
 
   /** @param {string} label @param {string} query */
   #searchLink(label, query) {
-    return h(
-      "a",
-      { className: "mono", href: link("search", { ...this.state, column: undefined, ...asQuery(query) }) },
-      label,
-    );
+    const href = () => link("search", this.#stateFor(query));
+    const anchor = h("a", { className: "mono", href: href() }, label);
+    // The controls may have changed since it was drawn.
+    anchor.onclick = anchor.onpointerdown = () => void (anchor.href = href());
+    return anchor;
   }
 
   /** @param {any} entry */
@@ -350,10 +366,11 @@ export class Results {
   #showRows() {
     const columns = this.outline?.columns ?? Object.keys(this.#rows[0]);
     const fields = this.outline?.field_columns ?? [];
+    const twins = new Map(fields.map((name) => [name, caseTwins(this.#rows.map((it) => it[name]))]));
     this.#showTable(columns, this.#rows, (values) =>
       columns.map((column) =>
         fields.includes(column)
-          ? h("span", "values", valueButtons(column, values[column], this))
+          ? h("span", "values", valueButtons(column, values[column], this, twins.get(column)))
           : text(values[column]),
       ),
     );

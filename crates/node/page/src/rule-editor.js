@@ -1,7 +1,7 @@
 // Edits a rule: tests it on a sample, backtests it and saves it.
 
 import { call, list, mayPass, Refusal } from "./api.js";
-import { button, fill, h, moreButton, select, sentence, showFailure, table } from "./dom.js";
+import { button, fill, h, moreButton, oneAtATime, select, sentence, showFailure, table } from "./dom.js";
 import { count, text as valueText, time } from "./format.js";
 import { Results } from "./results.js";
 import { go, link } from "./route.js";
@@ -11,6 +11,9 @@ import { requestScope, scopeControls } from "./scope.js";
 import { persistently, whenNodeAnswers } from "./status.js";
 
 const BACKTEST_LINES = 200;
+const EARLIEST_TIME = "1678-01-01T00:00:00Z";
+const ONLY_TODAYS_SOURCES =
+  "A rule lists whole names, so it does not see a source that is added later. Add that here too.";
 
 /** JSON strings are YAML strings too, so any query survives. @param {URLSearchParams} params */
 function draft(params) {
@@ -21,6 +24,7 @@ function draft(params) {
   const lines = [`id: ${id.replace(/[^\w-]/g, "")}`, "title: Name what this finds", "level: medium"];
   return [
     ...lines,
+    ...(params.has("resolved") ? [`# ${ONLY_TODAYS_SOURCES}`] : []),
     ...(sources ? [`sources: ${JSON.stringify(sources)}`] : []),
     ...(params.has("counts") ? ["window: 10m"] : []),
     `query: ${JSON.stringify(params.get("query"))}`,
@@ -96,13 +100,18 @@ export function editor(params, signal, onChange) {
       fill(output, h("div", "said warn", "This text is too long to be kept if you leave without saving it."));
     discard.hidden = text.value === baseline;
   }
-  const discard = button("Discard", () => (keepDraft(draftKey), go("rules", id ? { id } : {})));
+  const discard = button("Discard", () => {
+    if (!confirm("Lose the text that is not saved?")) return;
+    keepDraft(draftKey);
+    go("rules", id ? { id } : {});
+  });
   discard.hidden = !unsaved;
   if (unsaved) {
     unsaved.edited.forEach((rule) => saving.edited.set(rule.id, rule));
     [text.value, text.disabled, baseline] = [unsaved.text, false, unsaved.edited[0]?.text ?? baseline];
     fill(output, h("div", "said warn", "This is your edit, which is not saved yet."));
   } else if (id) open(id);
+  else if (params.has("resolved")) fill(output, h("div", "said warn", ONLY_TODAYS_SOURCES));
   /** @param {string} id */
   function open(id) {
     readRule(id, signal).then(
@@ -162,6 +171,8 @@ export function editor(params, signal, onChange) {
     const request = {
       text: text.value,
       ...requestScope(state),
+      // With no start, the node would try only a scheduled rule's last period.
+      from: state.from || EARLIEST_TIME,
       pipeline,
       limit: BACKTEST_LINES,
       fields: true,
@@ -262,6 +273,7 @@ export function editor(params, signal, onChange) {
   }
   const action = (/** @type {string} */ label, /** @type {() => Promise<void>} */ act, className = "") =>
     button(label, () => act().catch(showFailure(output)), className);
+  const removeOnce = oneAtATime(remove, output);
   const top = h("div", "bar");
   const showTop = () =>
     fill(
@@ -269,14 +281,14 @@ export function editor(params, signal, onChange) {
       h("b", "grow", id ?? "New rule"),
       discard,
       h("span", "quiet read-only", "Saving needs the author role."),
-      id && !text.disabled && action("Remove", remove, "changes"),
+      id && !text.disabled && button("Remove", removeOnce, "changes"),
       !text.disabled && action("Save", save, "primary changes"),
     );
   showTop();
   const trials = h(
     "div",
     "bar",
-    action("Test", test),
+    action("Test", test, "changes"),
     source,
     h("span", "grow"),
     ...scope.elements,

@@ -10,8 +10,8 @@ import { whenNodeAnswers } from "./status.js";
 
 const RULES_SHOWN_MAX = 500;
 
-/** The list's filter outlasts opening a rule. */
-const filter = { words: "", fed: "" };
+/** The list's filter and place outlast opening a rule. */
+const filter = { words: "", fed: "", most: RULES_SHOWN_MAX, scrolled: 0 };
 
 /** @type {import("./route.js").View} */
 export function rulesView(main, params, signal) {
@@ -58,11 +58,9 @@ export function rulesView(main, params, signal) {
 
   /** By rule, once it is known. @type {Map<string, any> | undefined} */
   let noise;
-  let shownMax = RULES_SHOWN_MAX;
   /** @param {any[]} rules */
   function show(rules, most = RULES_SHOWN_MAX) {
-    shownMax = most;
-    Object.assign(filter, { words: words.value, fed: fed.value });
+    Object.assign(filter, { words: words.value, fed: fed.value, most });
     const sought = words.value.toLowerCase().split(/\s+/);
     const named = rules.filter((rule) => {
       const names = [rule.id, rule.title, ...rule.tags].join(" ").toLowerCase();
@@ -90,20 +88,26 @@ export function rulesView(main, params, signal) {
       ]);
     fill(total, `${count(rows.length)} of ${count(rules.length)} shown`);
     const more = chosen.length > most && moreButton("More rules", () => show(rules, most + RULES_SHOWN_MAX));
-    fill(body, table(["Rule", "Level", "Fed by", "Version", "", noise ? "Last week" : ""], rows), more);
+    fill(
+      body,
+      table(["Rule", "Level", "Fed by", "Version", "", noise ? "Live alerts, last week" : ""], rows),
+      more,
+    );
   }
   function reload() {
     list("rules", { signal }).then(
       (rules) => {
         words.oninput = fed.onchange = () => show(rules);
-        show(rules);
+        show(rules, filter.most);
+        body.scrollTop = filter.scrolled;
+        body.onscroll = () => (filter.scrolled = body.scrollTop);
         // The list is of use without it, and a limited token is refused it.
         list("rule-noise", { signal }).then(
           (all) => {
             noise = new Map(all.map((it) => [it.rule, it]));
-            show(rules, shownMax);
+            show(rules, filter.most);
           },
-          () => {},
+          (error) => mayPass(error) || fed.querySelector("[value=noisy]")?.remove(),
         );
       },
       (error) => {

@@ -5,17 +5,23 @@ import { button, fill, h, showFailure, table } from "./dom.js";
 import { asQuery } from "./query-text.js";
 import { go } from "./route.js";
 
-/** A range such as "Last day" is kept, and fixed times are not. @param {import("./values.js").State} state */
-export function saveButton({ q, last, sources }) {
+/** A range such as "Last day" is kept, and fixed times are not. @param {() => import("./values.js").State} shown */
+export function saveButton(shown) {
   async function save() {
+    const { q, last, sources } = shown();
     const name = prompt(
       `Save this search for the team, over ${last ? `the last ${last} hours` : "all time"}, as`,
-    );
+    )
+      ?.trim()
+      .replace(/\s+/g, "-");
     if (!name) return;
+    const earlier = (await list("saved-searches")).find((it) => it.name === name);
+    if (earlier && !confirm(`${earlier.owner} has saved this as ${name}:\n\n${earlier.query}\n\nReplace it?`))
+      return;
     const since_seconds = last ? Math.round(Number(last) * 3600) : undefined;
     const named = sources ? sources.split(",") : [];
     await call("saved-searches", {
-      body: { name: name.trim().replace(/\s+/g, "-"), query: q, since_seconds, sources: named },
+      body: { name, query: q, since_seconds, sources: named },
     });
     fill(element, "Saved");
   }

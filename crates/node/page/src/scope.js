@@ -2,9 +2,12 @@
 
 import { list } from "./api.js";
 import { fill, h, select } from "./dom.js";
+import { duration } from "./format.js";
 import { persistently } from "./status.js";
 
 const HOUR_MS = 3600e3;
+/** It is in no list of sources, and is searched only by name. */
+const AUDIT_LOG = "_audit";
 /** @type {[string, string][]} hours back, and their names */
 const RANGES = [
   ["", "All time"],
@@ -41,7 +44,12 @@ export function scopeControls(params, signal, onChange) {
       placeholder: `${name}, in UTC`,
     }),
   );
-  const range = select("Time range", RANGES, rangeIn(params));
+  const asked = rangeIn(params);
+  // A saved search may have any length of time.
+  const other = RANGES.some(([hours]) => hours === asked)
+    ? []
+    : [[asked, `Last ${duration(Number(asked) * 3600)}`]];
+  const range = select("Time range", [...RANGES, ...other], asked);
   const showTimes = () => (from.hidden = to.hidden = range.value !== "custom");
   range.onchange = () => onChange(showTimes());
   showTimes();
@@ -49,22 +57,31 @@ export function scopeControls(params, signal, onChange) {
   const chosen = new Set(params.get("sources")?.split(","));
   const [label, choices] = [h("summary"), h("div")];
   const picker = h("details", "picker", label, choices);
+  picker.onkeydown = (event) => void (event.key === "Escape" && (picker.open = false));
   const relabel = () =>
     fill(label, chosen.size > 2 ? `${chosen.size} sources` : [...chosen].join(", ") || "All sources");
   /** @param {string} name */
-  const choice = (name) => {
+  const checkbox = (name) => {
     const onchange = () => {
       if (!chosen.delete(name)) chosen.add(name);
       relabel();
       picker.ontoggle = () => picker.open || onChange(true);
       onChange(false);
     };
-    return h("label", {}, h("input", { type: "checkbox", checked: chosen.has(name), onchange }), name);
+    return h(
+      "label",
+      name === AUDIT_LOG ? "administers" : "",
+      h("input", { type: "checkbox", checked: chosen.has(name), onchange }),
+      name,
+    );
   };
   relabel();
   persistently(() => list("sources", { signal }), signal).then(
     (sources) =>
-      fill(choices, ...[...new Set([...sources.map((source) => source.name), ...chosen])].map(choice)),
+      fill(
+        choices,
+        ...[...new Set([...sources.map((source) => source.name), ...chosen, AUDIT_LOG])].map(checkbox),
+      ),
     () => {},
   );
 
@@ -76,7 +93,9 @@ export function scopeControls(params, signal, onChange) {
     const start = new Date(Date.now() - Number(range.value) * HOUR_MS);
     return { last: range.value, from: start.toISOString(), sources };
   }
-  return { elements: [range, from, to, picker], state };
+  /** The same for the same choice, whenever it is asked. */
+  const choice = () => JSON.stringify([range.value, from.value, to.value, [...chosen].sort()]);
+  return { elements: [range, from, to, picker], state, choice };
 }
 
 /** For a request. @param {Record<string, string | undefined>} state */

@@ -17,6 +17,7 @@ import { Results, TABLE_ROWS_MAX } from "./results.js";
 import { go, link } from "./route.js";
 import { saveButton, savedSearches } from "./saved-searches.js";
 import { requestScope, scopeControls } from "./scope.js";
+import { sourcesWithLosses } from "./timeline.js";
 import { showFields } from "./values.js";
 
 const PAGE_LINES = 200;
@@ -30,11 +31,16 @@ export function searchView(main, params, signal) {
   const query = state.long ? (history.state?.text ?? "") : (state.q ?? "");
   const isSweep = state.as ? state.as === "list" : isList(query, true);
   const scope = scopeControls(params, signal, (isChosen) => query && (isChosen ? submit() : markStale()));
+  const searchedScope = scope.choice();
   const box = queryBox(query, isSweep, () => requestScope(scope.state()), submit, signal);
-  function submit() {
+  /** What the box and the controls say now, whether or not it has been searched. @returns {import("./values.js").State} */
+  function typed() {
     const q = box.typed().trim() || "*";
     const column = q === query ? state.column : undefined;
-    go("search", { ...(box.holdsList() ? { q, as: "list", column } : asQuery(q)), ...scope.state() });
+    return { ...(box.holdsList() ? { q, as: "list", column } : asQuery(q)), ...scope.state() };
+  }
+  function submit() {
+    go("search", typed());
   }
   const bar = h("div", "bar", box.element, ...scope.elements, button("Search", submit, "primary"));
   bar.onkeydown = (event) =>
@@ -53,7 +59,7 @@ export function searchView(main, params, signal) {
   const { path, body } = isSweep ? sweep : { path: "search", body: request };
   const results = new Results(here, signal);
   const chart = new Chart(results, request, (from, to) =>
-    go("search", { ...here, sources: scope.state().sources, last: undefined, from, to }),
+    go("search", { ...typed(), last: undefined, from, to }),
   );
   const fields = h("aside", { className: "fields", ariaLabel: "Fields" });
   /** What the buttons above the answer export. @type {() => import("./export.js").Question} */
@@ -63,15 +69,14 @@ export function searchView(main, params, signal) {
     columns: results.outline?.columns,
     shown: results.shown(),
   });
-  /** The scope that was searched, until the controls say another. @type {import("./values.js").State} */
-  let nextState = here;
-  results.refine = (condition) =>
-    go("search", { ...nextState, ...asQuery(narrow(results.outline, condition)) });
+  const isStale = () => scope.choice() !== searchedScope;
+  results.nextScope = () => (isStale() ? scope.state() : here);
+  results.refine = (condition) => results.search(narrow(results.outline, condition));
   function markStale() {
-    nextState = scope.state();
     const stale = "The answer below is not for this range and these sources. Press Search.";
-    if (!main.querySelector(".outdated")) box.reading.after(h("div", "outdated bar warn", stale));
-    main.querySelectorAll("button.export").forEach((it) => it.setAttribute("disabled", ""));
+    main.querySelector(".outdated")?.remove();
+    if (isStale()) box.reading.after(h("div", "outdated bar warn", stale));
+    main.querySelectorAll("button.export").forEach((it) => it.toggleAttribute("disabled", isStale()));
   }
   /** For an answer that shows more than lines. @type {Promise<number | undefined> | undefined} */
   let newestLog;
@@ -83,18 +88,9 @@ export function searchView(main, params, signal) {
     exportButtons(() => exported(), end),
     linkButton(state, end),
   );
-  async function saveAsRule() {
-    const { for_rule = query, stages } = await call("outline", { body: request, signal });
-    if (for_rule === null)
-      throw new Error("A rule cannot test @file, since files are renamed. Search without it.");
-    // The node knows which sources the query's @source leaves.
-    const named = for_rule === query ? undefined : await call("explain", { body: request, signal });
-    const counts = /\|\s*(count|stats)\b/i.test(stages) ? "yes" : undefined;
-    go("rules", { query: for_rule, sources: named?.sources.join(",") ?? state.sources, counts });
-  }
   const unsaved = h("span", "warn");
-  const save = () => saveAsRule().catch((error) => fill(unsaved, error.message));
-  if (!isSweep) actions.append(saveButton(here), button("Save as rule", save), unsaved);
+  const save = () => draftRule(typed(), signal).catch((error) => fill(unsaved, error.message));
+  if (!isSweep) actions.append(saveButton(typed), button("Save as rule", save), unsaved);
   fill(
     main,
     bar,
@@ -116,12 +112,14 @@ export function searchView(main, params, signal) {
   /** List or query is a guess, and a list that runs as a query misses the lines that hold only some of it. */
   function sweepToo() {
     const swept = new Results(here, signal);
+    swept.nextScope = results.nextScope;
     const ofSweep = () => ({ ...sweep, body: { ...sweep.body, ...swept.allowance }, shown: swept.shown() });
     const outcome = h("div", "bar outcome", swept.outcome);
     const parts = [outcome, swept.notice, swept.body];
     if (!state.to) newestLog ??= newestTime(request, signal);
-    const why =
-      "No line holds all of these at once. For a list of indicators that is no all-clear, so here is each by itself.";
+    const why = results.isMistyped
+      ? "This is no query. In case it is a list, here is each of its indicators by itself."
+      : "No line holds all of these at once. For a list of indicators that is no all-clear, so here is each by itself.";
     if (results.lines.length) {
       const other =
         "The lines below hold all of these at once. In case this is a list, here is each by itself.";
@@ -140,12 +138,17 @@ export function searchView(main, params, signal) {
   async function showPage(cursor) {
     const asked = isSweep ? body : { ...request, cursor, fields: true };
     const summary = await results.run(path, asked, () => showPage(cursor), begin);
+    if (results.isMistyped) {
+      box.input.focus();
+      if (mayBeProse(query)) sweepToo();
+    }
     if (!summary) return;
     showFields(fields, results.lines, results);
     if (summary.cursor) {
       results.body.append(moreButton("Older lines", () => showPage(summary.cursor)));
     }
     const { outline } = results;
+    if (!outline || outline.columns.length) void remarkOnLosses();
     if (!outline || outline.stages) return;
     const isDoubtful = results.lines.length
       ? mayBeList(withValuesOnOneLine(query))
@@ -153,8 +156,33 @@ export function searchView(main, params, signal) {
     if (!cursor && isDoubtful) sweepToo();
     chart.update(outline, Boolean(summary.cursor));
   }
+  /** What the index counts by itself never meets a deleted file, and so has no gap for it. */
+  async function remarkOnLosses() {
+    const asked = isSweep ? { ...request, query: "*" } : request;
+    const names = await sourcesWithLosses(asked, [], signal).catch(() => []);
+    const lack = `Log files of ${names.join(", ")} were deleted. Counts from the index may include lines that cannot be read.`;
+    if (names.length && !columns) results.remark(h("span", "warn", lack));
+  }
   if (columns) results.remark(`Only these columns are swept: ${columns.join(", ")}.`);
   showPage();
+}
+
+/** @param {import("./values.js").State} state @param {AbortSignal} signal */
+async function draftRule(state, signal) {
+  const request = { query: state.q, ...requestScope(state) };
+  const outline = (query = state.q) => call("outline", { body: { ...request, query }, signal });
+  const typed = await outline();
+  const counts = /\|\s*(count|stats)\b/i.test(typed.stages) ? "yes" : undefined;
+  // Other stages only arrange the lines, and a rule takes none of them.
+  const query = counts || !typed.stages ? state.q : typed.matching || "*";
+  const { for_rule = query } = query === state.q ? typed : await outline(query);
+  if (for_rule === null)
+    throw new Error("A rule cannot test @file, since files are renamed. Search without it.");
+  // The node knows which sources the query's @source, or a pattern, leaves.
+  const isResolved = for_rule !== query || state.sources?.includes("*");
+  const named = isResolved ? await call("explain", { body: request, signal }) : undefined;
+  const sources = named?.sources.join(",") ?? state.sources;
+  go("rules", { query: for_rule, sources, counts, resolved: named && "yes" });
 }
 
 /** The latest time that a gap may hide. Of one with no end, that is now. @param {import("./api.js").Uncovered} gap */
@@ -206,6 +234,6 @@ function linkButton(state, end) {
     if (copied) fill(copy, "Copied");
     else prompt("Copy this link", href);
   });
-  copy.disabled = Boolean(state.long);
+  if (state.long) Object.assign(copy, { disabled: true, title: "This text is too long for a link" });
   return copy;
 }

@@ -2,6 +2,7 @@
 
 import { call, credential } from "./api.js";
 import { button, fill, h } from "./dom.js";
+import { drafts } from "./rule-drafts.js";
 
 const SIGN_OUT_PATIENCE_MS = 10_000;
 const ownAddress = () => location.origin + location.pathname;
@@ -12,6 +13,9 @@ export function askToSignIn(main, failure) {
     ? "That token is unknown or revoked."
     : "Your session has ended.";
   const problem = h("span", { className: "bad", role: "alert" }, failure ?? (credential() && lapse));
+  const lost =
+    "The rule text that was not saved is kept for that token alone, since another may have other rights.";
+  if (sessionStorage.getItem("token") && drafts().size) problem.append(` ${lost}`);
   const token = h("input", {
     type: "password",
     required: true,

@@ -13,8 +13,9 @@ const READ_LINES_MAX_AFTER_A_LOSS = 100_000;
 /**
  * @typedef {import("./query-text.js").Outline} Outline
  * @typedef {{points: [number, number][], range: [number, number], grain: number, uncovered: import("./api.js").Uncovered[],
- *   lost?: import("./api.js").Uncovered[], mayHoldLost?: boolean, isUnchecked?: boolean}} Timeline each point counts
- *   `grain` milliseconds, and `lost` is where the count may hold lines of deleted files
+ *   lost?: import("./api.js").Uncovered[], lostMatches?: import("./api.js").Uncovered[], mayHoldLost?: boolean, isUnchecked?: boolean}} Timeline each point counts
+ *   `grain` milliseconds, and `lost` is where the count may hold lines of deleted files. Of those times, `lostMatches`
+ *   are the ones in which their own source has matches
  * @typedef {{signal: AbortSignal, onProgress?: (event: any) => void}} Options
  */
 
@@ -64,11 +65,11 @@ export const countRoughly = (request, outline, ofLines, options) =>
 /**
  * Counts again more finely if the matches lie close, and finds out which of them can be read.
  * @param {{sources?: string[]}} request @param {Outline} outline @param {Timeline} counted roughly
- * @param {boolean} scans whether any count reads the lines
+ * @param {{scans: boolean, uncovered: import("./api.js").Uncovered[]}} lines the answer of lines. If it scans, so does any count
  * @param {Options} options @param {(counted: Timeline) => void} onChecking is given the index's count while its lines are read
  */
-export async function refineCount(request, outline, counted, scans, options, onChecking) {
-  const { signal } = options;
+export async function refineCount(request, outline, counted, lines, options, onChecking) {
+  const [{ signal }, { scans }] = [options, lines];
   /** @param {number} step @param {string} [measure] */
   const countBy = (step, measure) => countInSteps(request, outline, options, step, measure);
   // Each count narrows the range, and so the step. A scan is too dear to repeat often.
@@ -78,7 +79,7 @@ export async function refineCount(request, outline, counted, scans, options, onC
   }
   // A scan has read its lines, and so has met every gap.
   if (scans) return counted;
-  const withLosses = await sourcesWithLosses(request, signal);
+  const withLosses = await sourcesWithLosses(request, [...lines.uncovered, ...counted.uncovered], signal);
   // The index also counts the lines of deleted files. Only reading the lines tells which matches those are.
   const total = counted.points.reduce((sum, [, lines]) => sum + lines, 0);
   if (total <= (withLosses.length ? READ_LINES_MAX_AFTER_A_LOSS : READ_LINES_MAX)) {
@@ -88,15 +89,36 @@ export async function refineCount(request, outline, counted, scans, options, onC
     });
     if (read && !read.uncovered.some(needsScan)) return read;
   }
-  const lost = await Promise.all(withLosses.map((name) => lostTimes(name, counted.range, signal)));
-  return { ...counted, lost: lost.flatMap((it) => it ?? []), mayHoldLost: lost.includes(null) };
+  /** @param {string} name */
+  async function lossesOf(name) {
+    const lost = await lostTimes(name, counted.range, signal);
+    const ofSource = { ...request, sources: [name] };
+    const own = lost?.length ? (await countInSteps(ofSource, outline, options, counted.grain)).points : [];
+    const hasMatches = (/** @type {import("./api.js").Uncovered} */ { from, to }) =>
+      own.some(([at]) => at <= Date.parse(to) && at + counted.grain > Date.parse(from));
+    return { lost, withMatches: lost?.filter(hasMatches) ?? [] };
+  }
+  const losses = await Promise.all(withLosses.map(lossesOf));
+  return {
+    ...counted,
+    lost: losses.flatMap((it) => it.lost ?? []),
+    lostMatches: losses.flatMap((it) => it.withMatches),
+    mayHoldLost: losses.some((it) => !it.lost) || counted.uncovered.some(isDeletion),
+  };
 }
 
-/** Those of the search that have deleted files. @param {object} request @param {AbortSignal} signal @returns {Promise<string[]>} */
-async function sourcesWithLosses(request, signal) {
+/** @param {import("./api.js").Uncovered} gap */
+const isDeletion = (gap) => gap.code === "file_deleted";
+
+/**
+ * Those of the search that have deleted files. The status learns of one only seconds after a search has met it.
+ * @param {object} request @param {import("./api.js").Uncovered[]} met @param {AbortSignal} signal @returns {Promise<string[]>}
+ */
+export async function sourcesWithLosses(request, met, signal) {
   /** @type {{name: string, files_gone: number}[]} */
   const all = (await someReport(signal)).status?.sources ?? [];
-  const names = all.filter((source) => source.files_gone > 0).map((source) => source.name);
+  const known = all.filter((source) => source.files_gone > 0).map((source) => source.name);
+  const names = [...new Set([...known, ...met.filter(isDeletion).map((gap) => gap.source)])];
   // The node knows which sources the query's @source leaves.
   const searched = names.length ? (await call("explain", { body: request, signal })).sources : [];
   return names.filter((name) => searched.includes(name));

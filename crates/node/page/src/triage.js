@@ -4,10 +4,10 @@ import { call, credential, owner } from "./api.js";
 import { button, fill, h, menu, oneAtATime, showFailure, update } from "./dom.js";
 import { counted, time } from "./format.js";
 import { link } from "./route.js";
-import { watchStatus } from "./status.js";
+import { persistently, watchStatus } from "./status.js";
 
 const REASONS = ["true-positive", "benign", "false-positive", "duplicate"];
-const IDS_PER_CALL = 1000;
+const IDS_PER_CALL = 100;
 
 /** @param {any} alert */
 export function stateOf({ status, reason, assignee }) {
@@ -39,9 +39,19 @@ export function bulkButton(shown, notice) {
     const make = oneAtATime(async (/** @type {object} */ change) => {
       if (!ids.length) throw new Error("No open alert is shown.");
       if (!confirm(`Change the ${counted(ids.length, "open alert")} shown?`)) return;
-      for (let from = 0; from < ids.length; from += IDS_PER_CALL)
-        await call("triage", { body: { ids: ids.slice(from, from + IDS_PER_CALL), change } });
-      fill(notice);
+      let closedMeanwhile = 0;
+      for (let from = 0; from < ids.length; from += IDS_PER_CALL) {
+        // A colleague's verdict since the menu was opened must stay.
+        const now = await Promise.all(ids.slice(from, from + IDS_PER_CALL).map((id) => call(`alerts/${id}`)));
+        const open = now.filter((it) => it.status !== "closed").map((it) => it.id);
+        closedMeanwhile += now.length - open.length;
+        if (open.length) await call("triage", { body: { ids: open, change } });
+      }
+      fill(
+        notice,
+        closedMeanwhile > 0 &&
+          `Left alone, as someone has just closed them: ${counted(closedMeanwhile, "alert")}.`,
+      );
       dispatchEvent(new Event("triaged"));
     }, notice);
     return [["Assign to me", () => make({ assignee: "me" })], ...closings(make)];
@@ -114,7 +124,8 @@ export function triagePanel(id, onRead, signal) {
   const reopen = button("Reopen", () => make({ status: "open" }));
   const unassign = button("Unassign", () => make({ assignee: "" }));
   reopen.hidden = unassign.hidden = true;
-  read().catch(showFailure(said));
+  comment.onkeydown = (event) => void (event.key === "Enter" && !event.isComposing && make({}));
+  persistently(read, signal).catch(showFailure(said));
 
   /** As of the last read. @type {number | undefined} */
   let version;

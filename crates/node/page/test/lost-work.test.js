@@ -76,7 +76,7 @@ test("unsaved text outlasts a click elsewhere and a reload, and overwrites no ne
   await page.getByRole("link", { name: "Rules" }).click();
   await page.locator(".drafts").getByRole("link", { name: "fresh" }).click();
   assert.match(await box().inputValue(), /unsaved/);
-  await press("Discard");
+  await pressAndAnswer("Discard", true);
   await page.getByRole("link", { name: "Edited", exact: true }).click();
   await said("not saved yet");
   assert.match(await box().inputValue(), /mine/);
