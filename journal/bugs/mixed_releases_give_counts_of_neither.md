@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: query/src/spellings.rs makes an indicator's other spellings where its test is compiled, on each node, with no look at the format in force.
 
-**It stands.** No fix has been tried.
+**It stands.** Three ways were weighed by reading, and none was built. A coordinator of 0.4.0 cannot be made to say "partial". Matching as 0.4.0 does would need a switch in every matcher, worker and cache of compiled jobs, which is code that only serves an old program. Keeping slices within one release would leave the first new node to search alone. The count is never below 0.4.0's, and this ends with the last node of 0.4.0.
 
 **Test.** `known_issue_mixed_releases_give_counts_of_neither`, which is expected to fail.

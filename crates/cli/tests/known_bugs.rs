@@ -10,6 +10,7 @@ const FIRST_PORT: usize = 10_000;
 const PORTS_PER_SCRIPT: usize = 100;
 /// These have no script. Their entries in the journal name their tests.
 const WITH_TESTS_ELSEWHERE: &[&str] = &[
+    "small_files_are_over_scan_limit",
     "growing_object_leaves_false_gap",
     "copytruncate_under_replace_dates_lines_anew",
     "hunt_alerts_twice_on_trimmed_copy",
@@ -75,10 +76,8 @@ expected_to_fail! {
     known_issue_restore_copies_traces_one_by_one,
     known_issue_waiting_source_stops_shared_queue,
     known_issue_backups_stop_after_many_restarts,
-    known_issue_feed_cut_at_a_line_end_drops_indicators,
     known_issue_next_log_with_equal_lines_loses_them,
     known_issue_undated_log_that_repeats_itself_never_alerts_again,
-    known_issue_fieldsummary_omits_long_names,
     known_issue_rotten_object_waits_for_ever,
     known_issue_address_in_user_information_is_never_read,
     known_issue_job_cannot_be_cancelled_without_audit_log,
@@ -96,7 +95,6 @@ expected_to_fail! {
     known_issue_cold_storage_in_azure_fails_behind_proxy,
     known_issue_new_storage_class_reads_google_logs_again,
     known_issue_lost_copy_is_not_rebuilt_from_kept_version,
-    known_issue_small_files_are_over_scan_limit,
     known_issue_hung_source_holds_every_node,
     known_issue_kill_leaves_objects_in_cold_storage,
     known_issue_timer_breaks_a_trial_restore,
