@@ -13,7 +13,9 @@ use spoor_segment::{NamedPlans, Plan};
 use spoor_store::ReadCounters;
 
 use crate::job::{Goal, Job};
-use crate::protocol::Terms;
+
+/// Of the jobs that no slice runs, as they were sent. One with a list takes many times that once it is compiled.
+const IDLE_BYTES: usize = 4 << 20;
 
 pub struct Compiled {
     encoded: Bytes,
@@ -47,24 +49,27 @@ impl CompiledJobs {
         Arc::new(Self { latest: Mutex::default(), most })
     }
 
-    pub fn get(&self, terms: &Terms) -> Result<Arc<Compiled>, String> {
+    pub fn get(&self, job: &Bytes, sources: Option<&Bytes>) -> Result<Arc<Compiled>, String> {
         let mut latest = self.latest.lock();
-        let known =
-            latest.iter().position(|it| it.encoded == terms.job).and_then(|place| latest.remove(place));
-        let compiled = known.map_or_else(|| Compiled::new(terms, &latest).map(Arc::new), Ok)?;
+        let known = latest.iter().position(|it| it.encoded == job).and_then(|place| latest.remove(place));
+        let compiled = known.map_or_else(|| Compiled::new(job, sources, &latest).map(Arc::new), Ok)?;
         latest.truncate(self.most - 1);
+        let mut idle_bytes = 0;
+        latest.retain(|job| {
+            let (is_idle, has_room) = (Arc::strong_count(job) == 1, idle_bytes < IDLE_BYTES);
+            idle_bytes += if is_idle { job.encoded.len() } else { 0 };
+            has_room || !is_idle
+        });
         latest.push_front(compiled.clone());
         Ok(compiled)
     }
 }
 
 impl Compiled {
-    fn new(terms: &Terms, others: &VecDeque<Arc<Self>>) -> Result<Self, String> {
-        let (encoded, mut lists) = (terms.job.clone(), others.iter().map(|it| &it.job.sources.list));
-        let job = Job::decode(&encoded, terms.sources.as_ref(), |digest| {
-            lists.find(|it| it.is(digest)).cloned()
-        })
-        .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
+    fn new(job: &Bytes, sources: Option<&Bytes>, others: &VecDeque<Arc<Self>>) -> Result<Self, String> {
+        let (encoded, mut lists) = (job.clone(), others.iter().map(|it| &it.job.sources.list));
+        let job = Job::decode(&encoded, sources, |digest| lists.find(|it| it.is(digest)).cloned())
+            .map_err(|error| format!("a worker cannot read the query; is it of another version? {error}"))?;
         Ok(Self {
             encoded,
             job,
@@ -142,4 +147,19 @@ impl Compiled {
     fn indicators(&self) -> &[Indicator] {
         if let Goal::Sweep(indicators) = &self.job.goal { indicators } else { &[] }
     }
+}
+
+#[test]
+fn few_large_jobs_are_kept_once_no_slice_runs_them() {
+    let (jobs, mib) = (CompiledJobs::keeping(64), 1 << 20);
+    let get = |number: usize| {
+        let index_url = "x".repeat(3 * mib + number);
+        let (sources, [_, files]) = (Default::default(), crate::origins::Origins::by_source_and_by_file(&[]));
+        let goal = Goal::Sweep(Vec::new());
+        let mut job = Job { index_url, filters: Vec::new(), sources, files, goal, tells_purposes: false };
+        jobs.get(&job.encode().bytes, None).unwrap()
+    };
+    let running = get(0);
+    (1..20).for_each(|number| drop(get(number)));
+    assert!(jobs.latest.lock().len() == 4 && Arc::ptr_eq(&running, &get(0)));
 }

@@ -55,7 +55,7 @@ impl SliceRunner {
             Host::Node(slot) => (Some(slot), None),
             Host::Process(window) => (None, window),
         };
-        let compiled = match self.jobs.get(&task.terms) {
+        let compiled = match self.jobs.get(&task.terms.job, task.terms.sources.as_ref()) {
             Ok(compiled) => compiled,
             Err(refusal) => {
                 return (Outcome { refusal: Some(refusal), ..Outcome::default() }, Stats::default());
