@@ -261,9 +261,10 @@ impl Indexer {
             // The catalog passes over an entry that has been indexed again meanwhile, so the ledger is asked what came of each.
             while !changes.is_empty() {
                 let files = changes.iter().map(|(entry, change)| entry.amend(change.clone())).collect();
-                self.node.catalog.commit(Command::Amend { source: source.id, files }).await?;
-                if changes.iter().any(|(_, change)| *change == Amend::ForgetIfGone) {
-                    self.end_cursors(source).await?;
+                let amend = Command::Amend { source: source.id, files };
+                match changes.iter().any(|(_, change)| *change == Amend::ForgetIfGone) {
+                    true => self.commit_and_end_cursors(source, amend).await?,
+                    false => drop(self.node.catalog.commit(amend).await?),
                 }
                 let ledger = &self.node.catalog.confirmed_ledger().await?;
                 let look = |(old, change): Change| async move {
@@ -286,15 +287,20 @@ impl Indexer {
         Ok(count)
     }
 
-    /// Their snapshots still have the lines that were just dismissed.
-    async fn end_cursors(&self, source: &Source) -> Result<(), Error> {
+    /// Their snapshots still have the lines that it dismisses.
+    async fn commit_and_end_cursors(&self, source: &Source, amend: Command) -> Result<(), Error> {
         let (catalog, name) = (&self.node.catalog, Snapshot::register_of_dismissals(source.id));
-        let version = catalog.confirmed().await?.register(&name).map(|it| it.version);
-        let registers = vec![RegisterUpdate::set(name, version, "")];
-        match catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await {
-            // Another dismissal has set it since.
-            Err(CommitError::Refused(Refusal::RegisterChanged(_))) => Ok(()),
-            committed => Ok(committed.map(drop)?),
+        loop {
+            let version = catalog.latest().register(&name).map(|it| it.version);
+            let end = Command::Transact {
+                registers: vec![RegisterUpdate::set(&name, version, "")],
+                alerts: Vec::new(),
+            };
+            match catalog.commit(Command::Together(vec![amend.clone(), end])).await {
+                // Another dismissal has set it since.
+                Err(CommitError::Refused(Refusal::RegisterChanged(_))) => {}
+                committed => return Ok(committed.map(drop)?),
+            }
         }
     }
 }

@@ -47,6 +47,13 @@ pub(crate) struct Remains {
     pub(super) traces: Traces,
 }
 
+impl Remains {
+    /// The names of the source and the file of each match.
+    pub fn files(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.traces.0.keys().map(|(source, file, _)| (source, file))
+    }
+}
+
 impl Appendix {
     pub fn of(batch: &RecordedBatch) -> Result<Self> {
         if batch.is_expired() {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use foldhash::HashMap;
 use spoor_catalog::{Command, RecordedBatch};
-use spoor_model::{AlertBatchMeta, AlertId, ObjectKind};
+use spoor_model::{AlertBatchMeta, AlertId, ObjectKind, SourceId};
 use spoor_rules::Window;
 
 use super::layout::{FrameReader, FrameWriter};
@@ -58,11 +58,11 @@ pub(crate) async fn add_appendix(backend: &Backend, batch: RecordedBatch) -> Res
 }
 
 /// Stores the batch anew without these lines. Their traces stay, so that they never alert again. None if it has none.
-/// Also gives the places and IDs of the alerts among them.
+/// An entry is judged with the source of its label and the name that its section has. Also gives the places and IDs of the alerts among them.
 pub(crate) async fn erase_lines(
     backend: &Backend,
     batch: RecordedBatch,
-    is_erased: impl Fn(&super::Label, &Entry) -> bool,
+    is_erased: impl Fn((SourceId, &str), &Entry) -> bool,
 ) -> Result<Option<(Command, BTreeMap<(Place, usize), AlertId>)>> {
     let bytes = read(backend, &batch).await?;
     let (mut old, mut new, mut moved) =
@@ -70,11 +70,11 @@ pub(crate) async fn erase_lines(
     let (mut traces, mut alerts) = (Traces::default(), BTreeMap::new());
     for at in &sections_of(&batch)? {
         let (mut section, mut erased) = (at.within(&mut old)?, at.within(&mut old)?);
-        erased.entries.retain(|it| is_erased(&at.label, it));
+        let source = section.source.clone();
+        let is_erased = |entry: &Entry| is_erased((at.label.source, &source), entry);
+        erased.entries.retain(is_erased);
         traces.add(erased);
-        for (number, entry) in
-            section.entries.iter_mut().enumerate().filter(|(_, it)| is_erased(&at.label, it))
-        {
+        for (number, entry) in section.entries.iter_mut().enumerate().filter(|(_, it)| is_erased(it)) {
             entry.erase();
             alerts.extend(at.label.alerts.then_some(((at.place, number), entry.id)));
         }

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH, SourceState};
+use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH};
 use spoor_model::rotation::former_names;
 use spoor_model::{ObjectId, ObjectKind, SourceId, TimeRange};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::PREFIX;
-use crate::batch::{ERASED, Entry, MatchedTexts, SEVERAL_SOURCES, sections_of, unless_damaged};
+use super::{PREFIX, ZONES, source_of};
+use crate::batch::{
+    Appendix, ERASED, Entry, MatchedTexts, SEVERAL_SOURCES, Section, sections_of, unless_damaged,
+};
 use crate::error::{AlertsError, Result};
 use crate::scheduling::alerted;
 use crate::stored::{Backend, Trailing, encode, pack};
@@ -65,7 +67,8 @@ impl Dismissed {
         }
     }
 
-    /// A scheduled rule's alerts are not committed with any file, so they are found by the periods that hold its times.
+    /// A scheduled rule's alerts are not committed with any file, so they are found by the periods that hold its times,
+    /// in whichever zone they were read.
     pub async fn add_periods(&mut self, book: &RuleBook, ledger: &Ledger) -> Result<()> {
         let snapshot = ledger.snapshot();
         let rules = match book.as_written(snapshot).await {
@@ -76,11 +79,11 @@ impl Dismissed {
             return Ok(());
         };
         // A wrong date must not make it go through centuries.
-        let from = self.time.from.max(state.source.added_at.minus(LONGEST_WINDOW));
+        let from = self.time.from.minus(ZONES).max(state.source.added_at.minus(LONGEST_WINDOW));
         let latest = book.backend().shared_time().plus(LONGEST_WINDOW);
         for rule in rules.rules() {
             let Some(schedule) = rule.schedule() else { continue };
-            let ends = TimeRange { from, to: self.time.to.plus(schedule.window).min(latest) };
+            let ends = TimeRange { from, to: self.time.to.plus(ZONES + schedule.window).min(latest) };
             if !ends.is_empty() {
                 self.batches.extend(alerted::batches(ledger, &rule.info().id, ends).await?);
             }
@@ -88,32 +91,38 @@ impl Dismissed {
         Ok(())
     }
 
-    /// Gives each match that its batches have under one of its names, and that has not been erased.
+    /// Gives each match that its batches have under one of its names, and that has not been erased. It comes with the
+    /// source of its label, and the name of its line's.
     async fn each_named_match(
         &self,
         backend: &Backend,
         ledger: &Ledger,
-        mut meet: impl FnMut(&RecordedBatch, SourceId, Entry),
+        mut meet: impl FnMut(&RecordedBatch, (SourceId, &str), Entry),
     ) -> Result<()> {
         for object in ledger.all_alert_batches_of(self.batches.clone()).await? {
             let Some(batch) = ledger.alert_batch_of(object).await? else { continue };
             let has_outside_names = self.names.iter().any(|name| Lineage::name_in("", name) == *name);
+            let appendix = Appendix::of(&batch)?;
             for at in sections_of(&batch)? {
-                let (source, is_own) = (at.label.source, at.label.source == self.source);
-                if !is_own && !has_outside_names && source != SEVERAL_SOURCES {
+                let label = at.label.source;
+                if label != self.source && !has_outside_names && label != SEVERAL_SOURCES {
                     continue;
                 }
-                let Some(section) = unless_damaged(at.read(backend).await)? else { continue };
-                let is_its_source = |it: &SourceState| it.source.id == self.source;
-                let is_own = is_own
-                    || source == SEVERAL_SOURCES
-                        && ledger.snapshot().source_named(&section.source).is_some_and(is_its_source);
-                let is_named = |it: &Entry| {
-                    (is_own && self.names.contains(&it.file))
-                        || self.names.contains(&Lineage::name_in(&section.source, &it.file))
+                let is_named = |source: &String, file: &String| {
+                    let is_own = source_of(ledger.snapshot(), (label, source)) == self.source;
+                    is_own && self.names.contains(file)
+                        || self.names.contains(&Lineage::name_in(source, file))
                 };
-                let named = section.entries.into_iter().filter(|it| it.raw != ERASED && is_named(it));
-                named.for_each(|entry| meet(&batch, source, entry));
+                // Most of the periods' batches have only other files, which the catalog can tell without a read.
+                let remains = appendix.remains(&backend.without_waiting(), at.place.section).await?;
+                if remains.is_some_and(|it| !it.files().any(|(source, file)| is_named(source, file))) {
+                    continue;
+                }
+                let Some(Section { source, entries, .. }) = unless_damaged(at.read(backend).await)? else {
+                    continue;
+                };
+                let named = entries.into_iter().filter(|it| it.raw != ERASED && is_named(&source, &it.file));
+                named.for_each(|entry| meet(&batch, (label, &source), entry));
             }
         }
         Ok(())
@@ -124,7 +133,7 @@ impl Dismissed {
         &self,
         backend: &Backend,
         ledger: &Ledger,
-        mut meet: impl FnMut(&RecordedBatch, SourceId, Entry),
+        mut meet: impl FnMut(&RecordedBatch, (SourceId, &str), Entry),
     ) -> Result<()> {
         let own = match self.own.0 {
             Some(blob) => backend.read_packed(ObjectKind::Blob, blob, None).await?,
@@ -138,7 +147,7 @@ impl Dismissed {
                     && given.binary_search(&entry.record).is_err()
             }
         };
-        let meet_own = |batch: &RecordedBatch, source, entry| {
+        let meet_own = |batch: &RecordedBatch, source: (SourceId, &str), entry| {
             if is_own(&entry) {
                 meet(batch, source, entry);
             }
@@ -184,7 +193,7 @@ impl RuleBook {
 
     pub async fn match_finder(&self, ledger: &Ledger, entry: &FileEntry) -> Result<MatchFinder> {
         let mut finder = MatchFinder::default();
-        let add = |_: &RecordedBatch, _, entry: Entry| {
+        let add = |_: &RecordedBatch, _: (SourceId, &str), entry: Entry| {
             finder.matched.add(&entry.raw);
             finder.matches.entry(entry.record).or_default().insert(entry.raw.to_string());
         };

@@ -16,7 +16,9 @@ use tokio::time::Instant;
 
 use self::dismissal::Dismissed;
 pub use self::dismissal::{MatchFinder, OwnMatches};
-use crate::batch::{Counted, Entry, Label, batch_at, erase_lines, sections_of, unless_damaged};
+use crate::batch::{
+    Counted, Entry, Label, SEVERAL_SOURCES, batch_at, erase_lines, sections_of, unless_damaged,
+};
 use crate::error::{AlertsError, Result};
 use crate::stored::{Backend, decode};
 use crate::{LineSearch, RuleBook, Searched, triage};
@@ -78,6 +80,8 @@ struct Suspect {
     /// A counting rule's alert may show it, in any later batch.
     was_counted: bool,
     sources: BTreeSet<SourceId>,
+    /// Theirs as the alerts have them, which alone tell the lines of a rule that searches several sources apart.
+    source_names: BTreeSet<String>,
     batches: BTreeSet<AlertPosition>,
     objects: BTreeSet<ObjectId>,
     times: BTreeSet<Timestamp>,
@@ -90,14 +94,16 @@ impl Dismissed {
     async fn erase(&self, backend: &Backend, book: &RuleBook, search: &LineSearch) -> Result<()> {
         let ledger = backend.catalog.confirmed_ledger().await?;
         let mut lines = Suspects::new();
-        let add = |batch: &RecordedBatch, source, Entry { time, raw, tallies, counted, .. }| {
-            let line = lines.entry(raw.to_string()).or_default();
-            line.sources.insert(source);
-            line.objects.insert(batch.meta.object);
-            line.times.insert(time);
-            line.was_counted |= !tallies.is_empty() || matches!(counted, Counted::Sighted(_));
-            line.batches.insert(batch.position);
-        };
+        let add =
+            |batch: &RecordedBatch, source: (SourceId, &str), Entry { time, raw, tallies, counted, .. }| {
+                let line = lines.entry(raw.to_string()).or_default();
+                line.sources.insert(source_of(ledger.snapshot(), source));
+                line.source_names.insert(source.1.to_owned());
+                line.objects.insert(batch.meta.object);
+                line.times.insert(time);
+                line.was_counted |= !tallies.is_empty() || matches!(counted, Counted::Sighted(_));
+                line.batches.insert(batch.position);
+            };
         self.each_own_match(backend, &ledger, add).await?;
         let (alerted_in, mut doubt) =
             (BTreeSet::from_iter(lines.values().flat_map(|it| it.sources.clone())), None);
@@ -113,8 +119,11 @@ impl Dismissed {
         {
             positions.extend(with_alerts_after(&ledger, *first, &alerted_in).await?);
         }
-        let is_erased = |label: &Label, entry: &Entry| {
-            lines.get(&*entry.raw).is_some_and(|it| it.sources.contains(&label.source))
+        let is_erased = |(label, name): (SourceId, &str), entry: &Entry| {
+            lines.get(&*entry.raw).is_some_and(|line| match label {
+                SEVERAL_SOURCES => line.source_names.contains(name),
+                _ => line.sources.contains(&label),
+            })
         };
         // The newest first, so that after a crash the matches are left that lead to the counting rules' alerts.
         for position in positions.into_iter().rev() {
@@ -211,6 +220,11 @@ impl Dismissed {
         let from = if self.states_its_times { self.time.from.minus(ZONES) } else { Timestamp::MIN };
         TimeRange { from, to: if self.states_its_times { self.time.to.plus(ZONES) } else { Timestamp::MAX } }
     }
+}
+
+/// Of a line, by the source of its label and the name that its section has.
+fn source_of(snapshot: &Snapshot, (label, name): (SourceId, &str)) -> SourceId {
+    snapshot.source_named(name).filter(|_| label == SEVERAL_SOURCES).map_or(label, |it| it.source.id)
 }
 
 async fn with_alerts_after(

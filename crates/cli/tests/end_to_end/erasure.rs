@@ -181,3 +181,76 @@ async fn only_the_erased_lines_leave_their_alerts_though_another_encoding_has_ch
 async fn they_leave_them_though_another_zone_has_moved_their_times() {
     erase_two_after(b"Ann", ["--timezone", "Europe/Berlin"]).await;
 }
+
+/// Four lines with no zone. The second has this word.
+fn recent_lines(word: &str) -> [String; 4] {
+    let now = jiff::Timestamp::now();
+    [(4, "fine"), (3, word), (2, "calm"), (1, "end")].map(|(ago, text)| {
+        format!("{} app: {text}\n", (now - jiff::SignedDuration::from_secs(ago)).strftime("%F %T"))
+    })
+}
+
+/// Takes the second line out of `app.log` by the manual's steps, and waits until the plain rule's alert has lost it.
+async fn erase_second(user: &User, lines: &[String; 4]) {
+    user.land("app.log", lines.concat().replace(&lines[1], "")).await;
+    user.ok(&["source", "dismiss", "logs", "app.log"]).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    eventually("the erasure", async || user.alerts("plain", 1).await[0]["raw"] == "(erased)").await;
+}
+
+const PLAIN: &str = "id: plain\nsources: [logs]\nquery: hunter2\n---\n";
+const TIMED: &str = "id: timed\nschedule: 1s\nwindow: 1h\ndelay: 1s\nquery: hunter2\n";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scheduled_rule_keeps_its_alerts_on_an_equal_line_of_another_source() {
+    let user = User::new().await;
+    user.add_rules(&format!("{PLAIN}{TIMED}")).await;
+    user.write("other/start.log", "");
+    user.ok(&["source", "add", "other", user.path("other").to_str().unwrap()]).await;
+    let lines = recent_lines("hunter2");
+    user.write("other/app.log", lines.concat());
+    user.land("app.log", lines.concat()).await;
+    let erased_in = async |source: &str| {
+        let alerts = user.alerts("timed", 1).await.into_iter().filter(|it| it["source"] == source);
+        Vec::from_iter(alerts.map(|it| it["raw"] == "(erased)"))
+    };
+    for source in ["logs", "other"] {
+        eventually("a period with the line", async || !erased_in(source).await.is_empty()).await;
+    }
+    erase_second(&user, &lines).await;
+    assert!(erased_in("logs").await[0] && !erased_in("other").await.contains(&true));
+}
+
+/// Whether a scheduled rule's first alert still has the erased word, if this command was given before the erasure.
+async fn outlasts_erasure(rule: &str, command: &[&str]) -> bool {
+    let user = User::new().await;
+    user.add_rules(&format!("{PLAIN}{rule}")).await;
+    let lines = recent_lines("word=hunter2");
+    user.land("app.log", lines.concat()).await;
+    user.alerts("timed", 1).await;
+    user.ok(command).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    erase_second(&user, &lines).await;
+    user.alerts("timed", 1).await[0].to_string().contains("hunter2")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_leaves_a_scheduled_rules_alerts_though_another_zone_has_moved_its_time() {
+    for zone in ["America/New_York", "Asia/Tokyo"] {
+        assert!(!outlasts_erasure(TIMED, &["source", "set", "logs", "--timezone", zone]).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a row does not say which lines it was made of"]
+async fn known_issue_an_erased_line_leaves_a_scheduled_rules_rows() {
+    let rule = TIMED.replace("hunter2", "'hunter2 | count by word'");
+    assert!(!outlasts_erasure(&rule, &["status"]).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "the batches of a scheduled rule are found by the IDs of the saved rules"]
+async fn known_issue_an_erased_line_leaves_the_alerts_of_a_scheduled_rule_that_was_removed() {
+    assert!(!outlasts_erasure(TIMED, &["rule", "remove", "timed"]).await);
+}

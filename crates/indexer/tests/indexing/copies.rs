@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Amend, Command, FileFacts, Kept};
+use spoor_catalog::{Amend, Command, FileFacts, Kept, Snapshot};
 use spoor_model::{CopyPolicy, Reading, SegmentMeta, Source, SourceSettings, TimeRange};
 use spoor_store::testing::{Broken, Faults, Verb};
 
@@ -183,6 +183,18 @@ async fn naming_a_deleted_file_drops_its_copy() {
     let (cluster, source) = upgraded_after_deletion().await;
     assert_eq!(cluster.node().indexer.dismiss_files(&source, &["a".into()]).await.unwrap(), 1);
     assert!(cluster.ledger().await.into_keys().eq(["b", "plain"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_commit_that_drops_a_dismissed_copy_also_ends_the_cursors_that_show_it() {
+    let (cluster, source) = upgraded_after_deletion().await;
+    let catalog = &cluster.node().catalog;
+    let hidden = |snapshot: &Snapshot| Vec::from_iter(snapshot.segments().map(|it| it.hidden.len()));
+    let before = hidden(&catalog.latest());
+    cluster.node().indexer.dismiss_files(&source, &["a".into()]).await.unwrap();
+    let end = catalog.latest().register(&Snapshot::register_of_dismissals(source.id)).unwrap().version;
+    let hidden_at = async |seq| hidden(&catalog.at(seq).await.unwrap().unwrap());
+    assert!(hidden_at(end - 1).await == before && hidden_at(end).await != before);
 }
 
 #[tokio::test(flavor = "multi_thread")]
