@@ -8,10 +8,15 @@ use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use fixture::{Cluster, seconds};
+use futures::TryStreamExt;
 use futures::future::join_all;
 use spoor_alerts::DestinationKind::{Slack, Webhook};
+use spoor_alerts::Outcome;
+use spoor_catalog::Command;
+use spoor_model::{AlertBatchMeta, ObjectId};
 
 thread_local! {
     static ALLOCATED_HERE: Cell<usize> = const { Cell::new(0) };
@@ -143,4 +148,37 @@ async fn lookups_and_listings_unpack_off_the_serving_thread_and_a_few_at_a_time(
     let (grown, here) = (PEAK.most.load(Relaxed) - before, ALLOCATED_HERE.get() - here);
     // The section takes 8 MB.
     assert!(listed_here < 8 << 20 && here < 50 << 20 && grown < 120 << 20, "{listed_here} {here} {grown}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_have_waited_through_many_batches_do_not_each_go_through_them_all() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    let words = Vec::from_iter((0..100).map(|at| format!("sign{at}")));
+    node.add_rules(words.iter().map(|it| &**it).chain(["old"]).map(fixture::word_rule)).await;
+    node.add_destination("hook", Webhook).await;
+    cluster
+        .receiver
+        .answer(|_| Outcome::Failed { reason: "429".into(), retry_after: Some(Duration::from_secs(600)) });
+    node.land_in("logs", "old.log", "old\n", true).await;
+    node.land("first.log", &words.join(" ")).await;
+    let old = node.catalog.ledger().alert_batches(0).try_next().await.unwrap().unwrap().meta;
+    for _ in 0..16 {
+        let copy = |_| AlertBatchMeta {
+            object: ObjectId::new(&node.environment, node.catalog.latest().seq()),
+            ..old.clone()
+        };
+        node.catalog
+            .commit(Command::Transact { registers: Vec::new(), alerts: (0..512).map(copy).collect() })
+            .await
+            .unwrap();
+    }
+    node.land("last.log", &words.join(" ")).await;
+    cluster.receiver.fail_if(|_| false);
+    seconds(580.0).await;
+
+    let before = ALLOCATED_HERE.get();
+    assert_eq!(node.drained("hook").await.delivered, 200);
+    let allocated = ALLOCATED_HERE.get() - before;
+    assert!(allocated < 150 << 20, "{} MiB", allocated >> 20);
 }

@@ -153,9 +153,9 @@ impl Job {
     }
 
     async fn prepare(&self, samples: Option<u64>) -> Result<Prepared> {
-        let ledger = self.backend.catalog.ledger();
         let turn =
-            Turn::gather(&ledger, &self.destination, self.queue, self.from, self.wanted, samples).await?;
+            Turn::gather(&self.backend, &self.destination, self.queue, self.from, self.wanted, samples)
+                .await?;
         let excerpt = match self.is_digest() {
             true => Excerpt::ForPeople(News::since(self.announced.clone()).into()),
             false => Excerpt::ForProgram {
@@ -208,8 +208,9 @@ impl Job {
         }
         drop(outcomes);
         let groups = match envelope.excerpt {
-            Excerpt::ForPeople(news) => news.groups.clone(),
-            Excerpt::ForProgram { .. } => Announced::default(),
+            // Without the logs' text, nobody has seen a line or a value of them.
+            Excerpt::ForPeople(news) if form == Form::Whole => news.groups.clone(),
+            _ => Announced::default(),
         };
         Report::Delivered(turn, form, groups)
     }

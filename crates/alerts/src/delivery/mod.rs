@@ -53,6 +53,9 @@ pub use self::request::Request;
 
 /// After so long with only failures, another node tries: this one's route, certificates, address or clock may be why.
 const FAILING_FOR_MAX: Duration = Duration::from_secs(25);
+/// Delivery stands still for at most so many times its last save, for someone who has asked for the cursor.
+const SAVES_TO_GIVE_WAY: u32 = 8;
+const LEAST_TIME_TO_GIVE_WAY: Duration = Duration::from_secs(3);
 
 /// Returns when told to stop, or when someone else has changed the cursor.
 pub(crate) async fn run(
@@ -89,10 +92,12 @@ async fn deliver(
     let mut deliverer = Deliverer::new(backend, rules, config, stored, report_headway);
     let (mut save_at, mut saving) = (Instant::now(), None);
     let (mut recheck_at, mut recheck_from, mut rechecks) = (Instant::now(), Place::default(), JoinSet::new());
+    let mut save_began = Instant::now();
     changes.mark_changed();
     loop {
-        let wake_at = deliverer.start_jobs();
-        let may_save = saving.is_none() && deliverer.is_unsaved;
+        let gives_way_until = deliverer.gives_way_until();
+        let wake_at = gives_way_until.or_else(|| deliverer.start_jobs());
+        let may_save = saving.is_none() && deliverer.is_unsaved && gives_way_until.is_none();
         let may_recheck = rechecks.is_empty() && !deliverer.cursor.unreadable.0.is_empty();
         tokio::select! {
             biased;
@@ -100,14 +105,15 @@ async fn deliver(
             // Saving runs beside sending, so that a catalog election holds up no alert that is already recorded.
             Some(outcome) = OptionFuture::from(saving.as_mut()) => {
                 let Some(version) = outcome? else { return Ok(()) };
-                (deliverer.cursor_version, saving) = (version, None);
+                (deliverer.cursor_version, deliverer.last_save_took, saving) = (version, save_began.elapsed(), None);
                 // One rule's success would hide that another's alerts cannot be read here.
                 if deliverer.cursor.backlog() == 0 && !deliverer.reader.borrower.is_borrowing() {
                     backend.catalog.duty_worked(&settings_register(name));
                 }
             }
             () = sleep_until(save_at), if may_save => {
-                (save_at, saving) = (Instant::now() + config.save_interval, Some(deliverer.save()));
+                save_began = Instant::now();
+                (save_at, saving) = (save_began + config.save_interval, Some(deliverer.save()));
             }
             Ok(()) = changes.changed() => {
                 if !deliverer.follow(&backend.catalog.ledger(), saving.is_some()).await? {
@@ -155,6 +161,9 @@ struct Deliverer<'a> {
     /// Of the cursor, when the catalog last changed.
     seen_version: Seq,
     is_unsaved: bool,
+    last_save_took: Duration,
+    /// When someone last [asked for the cursor](Stored::ask_for_cursor).
+    asked_at: Option<Instant>,
     schedule: Schedule,
     /// The first failure since the receiver last took a message or asked for a pause.
     failing_since: Option<Instant>,
@@ -194,6 +203,8 @@ impl<'a> Deliverer<'a> {
             cursor_version,
             seen_version: cursor_version,
             is_unsaved: false,
+            last_save_took: Duration::ZERO,
+            asked_at: None,
             schedule,
             failing_since: None,
             jobs: JoinSet::new(),
@@ -219,6 +230,9 @@ impl<'a> Deliverer<'a> {
             if destination.identity != self.destination.identity {
                 return Ok(false);
             }
+            if destination.to_bytes() == self.destination.to_bytes() {
+                self.asked_at = Some(Instant::now());
+            }
             if destination.receiver() != self.destination.receiver() {
                 self.schedule.forgive(destination.retry_after, Instant::now());
             }
@@ -228,6 +242,12 @@ impl<'a> Deliverer<'a> {
         self.is_unsaved |= snapshot.alert_position() > self.cursor.scanned;
         self.cursor.catch_up(ledger, &self.destination).await?;
         Ok(true)
+    }
+
+    /// Their commit ends this deliverer, so the time runs out only if they have died.
+    fn gives_way_until(&self) -> Option<Instant> {
+        let until = self.asked_at? + LEAST_TIME_TO_GIVE_WAY.max(SAVES_TO_GIVE_WAY * self.last_save_took);
+        (Instant::now() < until).then_some(until)
     }
 
     /// Starts all that may start now, and says when another may.
@@ -317,6 +337,9 @@ impl<'a> Deliverer<'a> {
         if form == Form::StandIns {
             turn.stretches().for_each(|stretch| cursor.unreadable.add(key, stretch));
         } else {
+            if form == Form::Repeats {
+                cursor.aside.discount(turn.stretch.alerts, cursor.delivered);
+            }
             cursor.delivered += turn.stretch.alerts;
         }
         if form == Form::Repeats {

@@ -152,6 +152,8 @@ enum Suspicion {
 struct Trouble {
     since: Instant,
     failures: u32,
+    /// How many of them were 410s.
+    times_gone: u32,
     last: Fault,
     last_at: Instant,
 }
@@ -384,9 +386,16 @@ impl Schedule {
         }
         let was_first_in_line = self.first_in_line.take_if(|first| *first == queue).is_some();
         let state = self.state(queue);
-        let (since, failures) = state.trouble.map_or((state.last_started, 0), |it| (it.since, it.failures));
-        state.trouble =
-            Some(Trouble { since, failures: failures.saturating_add(1), last: fault, last_at: now });
+        let sent_at = state.last_started;
+        let (since, failures, times_gone) =
+            state.trouble.map_or((sent_at, 0, 0), |it| (it.since, it.failures, it.times_gone));
+        state.trouble = Some(Trouble {
+            since,
+            failures: failures.saturating_add(1),
+            times_gone: times_gone.saturating_add((fault == Fault::Gone).into()),
+            last: fault,
+            last_at: now,
+        });
         let backoff = self.backoff(failures.saturating_add(1));
         let when_late = if now - since >= LONGEST_HOLD_UP { Remedy::MakeWay } else { Remedy::Retry };
         let (wait, remedy) = match fault {
@@ -412,9 +421,9 @@ impl Schedule {
                 let is_hopeless = queue.is_aside || state.rejections >= REJECTIONS_TO_SET_ASIDE;
                 (backoff, if is_hopeless { Remedy::Isolate } else { when_late })
             }
-            Fault::Gone if queue.is_aside => (pause_when_gone(failures), Remedy::Isolate),
+            Fault::Gone if queue.is_aside => (pause_when_gone(times_gone), Remedy::Isolate),
             Fault::Gone => {
-                self.throttle.gone(now);
+                self.throttle.gone(sent_at, now);
                 (backoff, Remedy::Isolate)
             }
             Fault::Throttled(asked) => match self.throttled(queue, asked, was_first_in_line, now) {
@@ -522,8 +531,13 @@ impl Schedule {
     pub fn take_over(&mut self, pauses: &Pauses, age: Duration, now: Instant) {
         self.throttle.take_over(pauses.times_gone, now + pauses.of_all.saturating_sub(age));
         for &(key, is_aside, pause) in pauses.of_lanes.iter().filter(|(.., pause)| *pause > age) {
-            let trouble =
-                Some(Trouble { since: now, failures: 1, last: Fault::Throttled(pause), last_at: now });
+            let trouble = Some(Trouble {
+                since: now,
+                failures: 1,
+                times_gone: 0,
+                last: Fault::Throttled(pause),
+                last_at: now,
+            });
             let state = QueueState { ready_at: now + (pause - age), trouble, ..QueueState::new(now) };
             self.queues.insert(Queue { key, is_aside }, state);
         }

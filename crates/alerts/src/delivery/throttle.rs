@@ -27,8 +27,10 @@ enum State {
     Throttling {
         since: Instant,
     },
+    /// Its latest pause began `since`.
     Gone {
         times: u32,
+        since: Instant,
     },
 }
 
@@ -85,13 +87,13 @@ impl Throttle {
     }
 
     pub fn times_gone(&self) -> Option<u32> {
-        if let State::Gone { times } = self.state { Some(times) } else { None }
+        if let State::Gone { times, .. } = self.state { Some(times) } else { None }
     }
 
     /// Goes on with another node's pause.
     pub fn take_over(&mut self, times_gone: Option<u32>, open_at: Instant) {
         match times_gone {
-            Some(times) => self.state = State::Gone { times },
+            Some(times) => self.state = State::Gone { times, since: self.open_at },
             None if open_at > self.open_at => self.resume(),
             None => {}
         }
@@ -160,9 +162,14 @@ impl Throttle {
         self.state = State::Accepting { in_a_row: 0 };
     }
 
-    pub fn gone(&mut self, now: Instant) {
-        let times = if let State::Gone { times } = self.state { times.saturating_add(1) } else { 0 };
-        self.state = State::Gone { times };
+    pub fn gone(&mut self, sent_at: Instant, now: Instant) {
+        let times = match self.state {
+            // It was already on its way, and says nothing of what the pause has changed.
+            State::Gone { since, .. } if sent_at < since => return,
+            State::Gone { times, .. } => times.saturating_add(1),
+            _ => 0,
+        };
+        self.state = State::Gone { times, since: now };
         self.close_until(now + pause_when_gone(times));
     }
 }

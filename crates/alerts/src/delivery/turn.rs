@@ -2,16 +2,17 @@
 
 use std::ops::Range;
 
-use futures::TryStreamExt;
-use spoor_catalog::Ledger;
+use futures::{StreamExt, TryStreamExt, stream};
 use spoor_model::Timestamp;
 
 use super::schedule::Queue;
-use crate::batch::{SectionRef, sections_of};
+use crate::batch::SectionRef;
 use crate::destination::Destination;
 use crate::destination::aside::{Mark, Stretch};
 use crate::destination::lane_key::LaneKey;
 use crate::error::{AlertsError, Result};
+use crate::spans;
+use crate::stored::Backend;
 
 /// A turn that is read in full ends once it has this many alerts or sections, so that a noisy rule soon gives way.
 pub(super) const ALERTS_PER_TURN: u64 = 8_000;
@@ -59,7 +60,7 @@ impl Turn {
 
     /// Up to `wanted` alerts. If only so many `samples` will be read, the turn may be of any length.
     pub async fn gather(
-        ledger: &Ledger,
+        backend: &Backend,
         destination: &Destination,
         queue: Queue,
         from: Mark,
@@ -67,39 +68,41 @@ impl Turn {
         samples: Option<u64>,
     ) -> Result<Self> {
         let mut gathered: Option<Self> = None;
-        let mut batches = ledger.alert_batches(from.0.batch - 1);
-        while let Some(batch) = batches.try_next().await? {
-            for section in sections_of(&batch)? {
-                let start = if section.place == from.0 { from.1 } else { 0 };
-                if section.place < from.0
-                    || start >= section.matches
-                    || LaneKey::of(&section, destination) != Some(queue.key)
-                {
-                    continue;
-                }
-                let found = gathered.as_ref().map_or(0, |turn| turn.stretch.alerts);
-                // A lane's place cannot point inside a section.
-                let most = if queue.is_aside { start + wanted - found } else { u64::MAX };
-                let piece = Piece { entries: start..section.matches.min(most), section };
-                let turn = match gathered.take() {
-                    None => Self::of(from, piece),
-                    Some(mut turn) => {
-                        turn.extend(&piece);
-                        if samples
-                            .is_none_or(|samples| found < samples && turn.pieces.len() < SECTIONS_PER_TURN)
-                        {
-                            turn.pieces.push(piece);
-                        }
-                        turn
-                    }
-                };
-                let is_full =
-                    turn.stretch.alerts >= ALERTS_PER_TURN || turn.pieces.len() == SECTIONS_PER_TURN;
-                if turn.stretch.alerts >= wanted || (samples.is_none() && is_full) {
-                    return Ok(turn);
-                }
-                gathered = Some(turn);
+        // The key of a replay's lane does not say whether it is the rule's own, and only one of the two has sections.
+        let (rule, ledger) = (queue.key.rule, backend.catalog.ledger());
+        let is_earlier =
+            queue.key.historical && destination.replays.get(&Some(rule)) == Some(&destination.added_after);
+        let rules = is_earlier.then(|| rule.earlier()).into_iter().chain([rule]);
+        let of_rule = |rule| spans::next_of_rule(backend, &ledger, rule, from.0.batch);
+        let mut sections = stream::iter(rules).flat_map(of_rule).boxed();
+        while let Some(section) = sections.try_next().await? {
+            let start = if section.place == from.0 { from.1 } else { 0 };
+            if section.place < from.0
+                || start >= section.matches
+                || LaneKey::of(&section, destination) != Some(queue.key)
+            {
+                continue;
             }
+            let found = gathered.as_ref().map_or(0, |turn| turn.stretch.alerts);
+            // A lane's place cannot point inside a section.
+            let most = if queue.is_aside { start + wanted - found } else { u64::MAX };
+            let piece = Piece { entries: start..section.matches.min(most), section };
+            let turn = match gathered.take() {
+                None => Self::of(from, piece),
+                Some(mut turn) => {
+                    turn.extend(&piece);
+                    if samples.is_none_or(|samples| found < samples && turn.pieces.len() < SECTIONS_PER_TURN)
+                    {
+                        turn.pieces.push(piece);
+                    }
+                    turn
+                }
+            };
+            let is_full = turn.stretch.alerts >= ALERTS_PER_TURN || turn.pieces.len() == SECTIONS_PER_TURN;
+            if turn.stretch.alerts >= wanted || (samples.is_none() && is_full) {
+                return Ok(turn);
+            }
+            gathered = Some(turn);
         }
         Err(AlertsError::Damaged("the catalog has fewer alerts than are waiting".to_owned()))
     }

@@ -53,7 +53,7 @@ impl Stretch {
 pub(crate) struct Rejected {
     pub(super) stretch: Stretch,
     tries: u32,
-    /// How many alerts the destination had accepted when this was cut.
+    /// How many alerts the destination had accepted when this was last cut or lengthened.
     delivered_before: u64,
     /// No later alert of its lane has been delivered, so what is rejected next can be joined to it.
     borders_its_lane: bool,
@@ -100,8 +100,9 @@ impl Aside {
         let round = self.0.get(&key).into_iter().flatten().map(|it| it.tries).max().unwrap_or(0);
         let crowded = self.0.get_mut(&key).filter(|all| all.len() >= STRETCHES_BLINDLY);
         let newest = crowded.and_then(|all| all.last_mut()).filter(|it| it.borders_its_lane);
-        if let Some(Rejected { stretch: joined, .. }) = newest {
+        if let Some(Rejected { stretch: joined, delivered_before, .. }) = newest {
             joined.append(stretch);
+            *delivered_before = delivered;
         } else {
             self.0.entry(key).or_default().push(Rejected {
                 stretch,
@@ -129,6 +130,12 @@ impl Aside {
             Some(before) => before.stretch.append(stretch),
             None => all.insert(at, new),
         }
+    }
+
+    /// So many alerts are about to count as delivered without a message, which tells nothing of the receiver.
+    pub fn discount(&mut self, alerts: u64, delivered: u64) {
+        let unproven = self.0.values_mut().flatten().filter(|it| it.delivered_before >= delivered);
+        unproven.for_each(|it| it.delivered_before += alerts);
     }
 
     /// Notes that the lane has delivered alerts that come after all of these.
@@ -178,6 +185,7 @@ impl Aside {
         let Some((all, at)) = self.find(key, tried) else { return };
         if cuts {
             all[at].drop_start(tried);
+            all[at].delivered_before = delivered;
             // A lone alert has had its try, so the rest goes first.
             let tries = old.tries + u32::from(tried.alerts == 1);
             all.insert(

@@ -118,6 +118,17 @@ impl Stored {
         Ok(stored)
     }
 
+    /// For a change that was refused. If a save of the cursor has overtaken it, then on a slow store the next would too.
+    /// Delivery pauses when it sees its settings written again as they were.
+    async fn ask_for_cursor(backend: &Backend, name: &str, expected: Seq) -> Result<()> {
+        let snapshot = backend.catalog.latest();
+        let was_saved = snapshot.register(&cursor_register(name)).is_some_and(|it| it.version != expected);
+        let name = settings_register(name);
+        let Some(settings) = snapshot.register(&name).filter(|_| was_saved) else { return Ok(()) };
+        let again = RegisterUpdate::set(name, Some(settings.version), settings.value.clone());
+        backend.transact(vec![again], Vec::new()).await.map(drop)
+    }
+
     fn status(&self, backend: &Backend) -> DestinationStatus {
         let (Self { destination, cursor, .. }, now) = (self, backend.environment.now());
         let pauses = Some(&cursor.pauses.0).filter(|it| it.receiver == destination.receiver());
@@ -218,5 +229,6 @@ pub(crate) async fn remove(backend: &Backend, name: &str) -> Result<DestinationS
         if backend.transact(updates, Vec::new()).await?.is_some() {
             return Ok(stored.status(backend));
         }
+        Stored::ask_for_cursor(backend, name, stored.cursor_version).await?;
     }
 }

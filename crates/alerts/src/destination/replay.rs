@@ -20,11 +20,11 @@ pub(crate) async fn replay(backend: &Backend, name: &str, rule: Option<&str>) ->
         let snapshot = ledger.snapshot();
         let Stored { mut destination, version, mut cursor, cursor_version } =
             Stored::current(&ledger, name).await?;
-        let backlog = cursor.backlog();
+        let (backlog, settings) = (cursor.backlog(), destination.to_bytes());
         destination.replays.insert(rule, snapshot.alert_position());
         cursor.release(&destination);
         // Finding them takes long, and delivery may save its cursor every second.
-        let basis = (version, snapshot.register(retention::REGISTER).map(|it| it.version));
+        let basis = (settings, snapshot.register(retention::REGISTER).map(|it| it.version));
         let (_, earlier) = match found.take().filter(|(of, _)| *of == basis) {
             Some(known) => found.insert(known),
             None if backend.catalog.format() < SIXTH => found.insert((basis, Cursor::default())),
@@ -41,6 +41,9 @@ pub(crate) async fn replay(backend: &Backend, name: &str, rule: Option<&str>) ->
         }
         if released == 0 || backend.transact(updates, Vec::new()).await?.is_some() {
             return Ok(released);
+        }
+        if !earlier.lanes.is_empty() {
+            Stored::ask_for_cursor(backend, name, cursor_version).await?;
         }
     }
 }

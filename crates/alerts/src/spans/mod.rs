@@ -19,7 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub(crate) use self::building::{DUTY, run as keep_up};
 pub(crate) use self::span::Sought;
 use self::span::{LONG, PARTS, SHORT};
-use crate::batch::{SectionRef, sections_of};
+use crate::batch::{RuleKey, SectionRef, sections_of};
 use crate::error::{AlertsError, Result};
 use crate::stored::Backend;
 
@@ -40,9 +40,23 @@ pub(crate) fn sections(
     let middle = if sought.newest_first { end.saturating_sub(PARTS * PARTS_PER_READ as u64) } else { start };
     let search = move |range| {
         let sought = Sought { positions: sought.within(range), ..sought.clone() };
-        Arc::new(Search { backend: backend.clone(), ledger: ledger.clone(), sought }).run()
+        let ahead = if sought.rule.is_some() { READS_AHEAD } else { READS_AHEAD_IN_A_ROW };
+        Arc::new(Search { backend: backend.clone(), ledger: ledger.clone(), sought }).run(READS_AHEAD, ahead)
     };
     stream::iter([middle..end, start..middle]).flat_map(search).boxed()
+}
+
+/// From this batch on, for a reader that may want only the first few. So it reads little ahead.
+pub(crate) fn next_of_rule(
+    backend: &Backend,
+    ledger: &Ledger,
+    rule: RuleKey,
+    first: AlertPosition,
+) -> BoxStream<'static, Result<SectionRef>> {
+    let positions = first..ledger.snapshot().alert_position() + 1;
+    let sought = Sought { rule: Some(rule), since: None, positions, newest_first: false };
+    let search = Search { backend: backend.clone(), ledger: ledger.clone(), sought };
+    Arc::new(search).run(1, READS_AHEAD_IN_A_ROW).boxed()
 }
 
 struct Search {
@@ -52,11 +66,10 @@ struct Search {
 }
 
 impl Search {
-    fn run(self: Arc<Self>) -> impl Stream<Item = Result<SectionRef>> {
-        let ahead = if self.sought.rule.is_some() { READS_AHEAD } else { READS_AHEAD_IN_A_ROW };
+    fn run(self: Arc<Self>, spans_ahead: usize, ahead: usize) -> impl Stream<Item = Result<SectionRef>> {
         let longs = self.sought.in_order((0..self.sought.positions.end).step_by(LONG as usize), LONG);
-        let shorts = self.clone().step(stream::iter(longs).map(Ok), READS_AHEAD, Self::shorts_in);
-        let ranges = self.clone().step(shorts, READS_AHEAD, Self::ranges_in);
+        let shorts = self.clone().step(stream::iter(longs).map(Ok), spans_ahead, Self::shorts_in);
+        let ranges = self.clone().step(shorts, spans_ahead, Self::ranges_in);
         self.step(ranges, ahead, Self::sections_in)
     }
 
@@ -76,7 +89,9 @@ impl Search {
     }
 
     async fn parts(&self, start: AlertPosition, length: u64, blob: u64) -> Result<Vec<AlertPosition>> {
-        let can_narrow = self.sought.rule.is_some() || self.sought.since.is_some();
+        // Delivery that keeps up asks for a batch or two, which must not wait for a read of the store.
+        let can_narrow = (self.sought.rule.is_some() || self.sought.since.is_some())
+            && self.sought.positions.end > self.sought.positions.start + PARTS;
         let span =
             if can_narrow { building::read(&self.backend, &self.ledger, start, blob).await? } else { None };
         Ok(self.sought.parts(span.as_ref(), start, length))

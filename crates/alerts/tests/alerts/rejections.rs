@@ -549,3 +549,29 @@ async fn a_burst_gets_past_a_limit_on_the_size_of_messages() {
         assert_eq!(node.all_ids().await, cluster.receiver.ids("hook").into_iter().collect());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_moment_of_410s_costs_seconds_whatever_is_under_way_or_came_before() {
+    for (rules, outage) in [(8, 0), (1, 600)] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        let words = Vec::from_iter((0..rules).map(|at| format!("sign{at}")));
+        node.add_rules(words.iter().map(|word| word_rule(word))).await;
+        node.add_destination("soc", Webhook).await;
+        node.alerts.stop().await;
+        node.land("a.log", &format!("{}\n", words.join(" ")).repeat(2)).await;
+        cluster.receiver.answer(|_| as_if_down());
+        let _duties = cluster.double(&node);
+        tokio::time::sleep(Duration::from_secs(outage)).await;
+        let began = Cell::new(None);
+        cluster.receiver.answer(move |request| {
+            began.set(began.get().or(Some(request.at)));
+            match began.get().is_some_and(|it| request.at < it + Duration::from_millis(500)) {
+                true => Outcome::Gone { reason: "410".into() },
+                false => Outcome::Accepted,
+            }
+        });
+        seconds(30.0).await;
+        assert_eq!(node.status_of("soc").await.delivered, 2 * rules, "after an outage of {outage} s");
+    }
+}

@@ -1,11 +1,18 @@
 //! Alerts that were recorded before their destination was added.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use futures::future::join_all;
 use spoor_alerts::DestinationKind::{Slack, Webhook};
 use spoor_alerts::{AlertFilter, DeliveryState};
+use spoor_store::testing::Faults;
+use tokio::time::timeout;
 
 use crate::fixture::{Cluster, lines, seconds, word_rule};
+
+/// Some twenty requests to the slow store.
+const SOON: Duration = Duration::from_secs(20);
 
 #[tokio::test(start_paused = true)]
 async fn a_replay_sends_each_earlier_alert_once_while_new_ones_keep_coming() {
@@ -53,4 +60,38 @@ async fn earlier_alerts_expire_unless_a_replay_has_asked_for_them() {
     let kept = node.all_ids().await;
     assert_eq!((kept.len(), node.drained("hook").await.delivered), (1, 1));
     assert_eq!(BTreeSet::from_iter(cluster.receiver.ids("hook")), kept);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_and_a_removal_get_past_the_saves_of_busy_delivery_on_a_slow_store() {
+    for seed in 0..12 {
+        let cluster = Cluster::new(seed);
+        let node = cluster.start("a").await;
+        node.add_rules([word_rule("red")]).await;
+        node.land("old.log", "red\n").await;
+        node.add_destination("hook", Webhook).await;
+        // Each failure is a reason to save.
+        cluster.receiver.fail_if(|_| true);
+        let latency = Duration::from_millis(700);
+        node.store.set_faults(Faults {
+            read_latency: latency / 4,
+            write_latency: latency,
+            ..Faults::default()
+        });
+        let flow = |first| {
+            let node = &node;
+            async move {
+                for file in (first..).step_by(8) {
+                    node.land(&format!("{file}.log"), "red\n").await;
+                }
+            }
+        };
+        let changes = async {
+            seconds(10.0).await;
+            assert_eq!(timeout(SOON, node.alerts.replay("hook", None)).await, Ok(Ok(1)), "seed {seed}");
+            seconds(30.0).await;
+            timeout(SOON, node.alerts.remove_destination("hook")).await.unwrap().unwrap();
+        };
+        tokio::select! { _ = join_all((0..8).map(flow)) => {}, () = changes => {} }
+    }
 }

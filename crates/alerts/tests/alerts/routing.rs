@@ -285,3 +285,52 @@ async fn a_destination_gets_the_alerts_of_a_source_that_was_split_off_its_own() 
     node.drained("team").await;
     assert_eq!(cluster.receiver.ids("team").len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_message_without_the_logs_text_mutes_no_group() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.add_rules([GROUPED.into()]).await;
+    node.add_destination("pager", DestinationKind::Pagerduty).await;
+    cluster.receiver.answer(|request| match request.body.to_string().contains("jndi") {
+        true => Outcome::Rejected { reason: "403".into() },
+        false => Outcome::Accepted,
+    });
+    for (number, result) in ["failed jndi", "failed", "failed"].into_iter().enumerate() {
+        node.land(&format!("{number}.json"), &failed(&["ip-a"]).replace("failed", result)).await;
+        node.drained("pager").await;
+    }
+    let sent = pages(&cluster, &node).await;
+    assert_eq!(Vec::from_iter(sent.iter().map(|it| it.to_string().contains("ip-a"))), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_muted_repeats_nor_one_accepted_message_cut_an_outages_backlog_into_many_pages() {
+    let incidents = async |other: &str, accepted: &'static str| {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        node.add_rules([GROUPED.into(), word_rule("wipe"), word_rule("rare")]).await;
+        node.add_destination("pager", DestinationKind::Pagerduty).await;
+        node.land("first.json", &failed(&["ip-a"])).await;
+        node.drained("pager").await;
+        cluster.receiver.answer(move |request| match request.body["payload"]["class"] == accepted {
+            true => Outcome::Accepted,
+            false => Outcome::Doubtful { reason: "503".into(), retry_after: None },
+        });
+        for round in 0..160 {
+            node.land(&format!("{round}.json"), &failed(&["ip-a"]).replace("failed", other)).await;
+            node.land(
+                &format!("{round}.log"),
+                &(lines("wipe", 40) + if round == 40 { accepted } else { "" }),
+            )
+            .await;
+            seconds(7.0).await;
+        }
+        cluster.receiver.fail_if(|_| false);
+        let sent = pages(&cluster, &node).await;
+        sent.iter().filter(|it| it["payload"]["class"] == "wipe").count()
+    };
+    let (alone, muted) = (incidents("fine", "").await, incidents("failed", "").await);
+    let after_one = incidents("fine", "rare").await;
+    assert!(alone <= 12 && muted <= 12 && after_one <= 2 * alone, "{alone}, {muted}, {after_one}");
+}
