@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: store/src/azure/tiers.rs:27 sets no Content-Length, and only the direct way adds one (s3/head.rs:52-58).
 
-**It stands.** No fix has been tried.
+**Fix.** Every PUT and POST gets its `Content-Length` before the direct and the proxied way part. S3's copy in place lacked it too.
 
-**Test.** `known_issue_cold_storage_in_azure_fails_behind_proxy`, which is expected to fail.
+**Test.** `behind_a_proxy_a_move_names_the_length_of_its_empty_body` in `cli/tests/end_to_end/cold_storage.rs`.

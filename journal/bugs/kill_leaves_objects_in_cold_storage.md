@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: upkeep/src/mover.rs:68,75: a move is recorded only when it ends, and only holdings with a record are checked, by their last object.
 
-**It stands.** No fix has been tried.
+**Fix.** The holding's record is marked as moving before the first object is asked to move, and the mark goes when all show the class. A marked holding is always due, for whichever class is wanted then. While format 6 is in force there is no mark, since 0.5.0 would take it for a finished move.
 
-**Test.** `known_issue_kill_leaves_objects_in_cold_storage`, which is expected to fail.
+**Test.** `a_move_that_is_cut_short_is_undone_if_another_class_is_wanted_by_then` in `upkeep/tests/merger.rs`.
+
+**Cost.** One more commit for each segment or router that moves.

@@ -17,6 +17,9 @@ pub struct ClassRecord {
     /// Of the objects that were moved. A router that is mended gets new ones, in the usual class.
     #[serde(default)]
     pub fingerprint: u64,
+    /// A move has begun and not ended, so each object may be in any class.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_moving: bool,
 }
 
 pub(crate) fn record_name(segment_or_router: ObjectId) -> String {

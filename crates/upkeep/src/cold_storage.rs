@@ -68,6 +68,9 @@ pub struct Standing {
 impl Standing {
     /// `classes` has the warmest first.
     pub fn is_due(&self, classes: &[StorageClass], wanted: StorageClass, now: Timestamp) -> bool {
+        if self.record.as_ref().is_some_and(|it| it.is_moving) {
+            return true;
+        }
         let place = |name: &str| classes.iter().position(|it| it.name == name).unwrap_or(0);
         let own = self.record.as_ref().map_or(0, |it| place(&it.class));
         // The least time is charged whether it stays or not. So to leave early for cheaper storage only costs more,

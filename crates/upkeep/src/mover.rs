@@ -1,7 +1,7 @@
 //! Moves holdings between storage classes, as [`crate::cold_storage`] is set.
 //!
-//! An object keeps its name and its bytes, so a move needs no pin and no search depends on it. A holding's record is
-//! written once all its objects have moved, and a move that was cut short is finished by whoever has the duty next.
+//! An object keeps its name and its bytes, so a move needs no pin and no search depends on it. A holding's record marks
+//! it as moving until all its objects have moved. Whoever has the duty next takes it to the class that is wanted then.
 //! One that meets a deletion may bring the object back, as an orphan for the collector.
 
 use std::collections::BTreeSet;
@@ -11,7 +11,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::Error::NotFound;
-use spoor_catalog::{Command, RegisterUpdate};
+use spoor_catalog::{Command, RegisterUpdate, SEVENTH};
 use spoor_store::{StorageClasses, move_to_class};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -70,7 +70,7 @@ async fn drop_false_records(context: &Context, verified: &mut BTreeSet<String>) 
             continue;
         };
         let name = holding.record_name();
-        if !verified.contains(&name) && asked < RECORDS_PER_ROUND {
+        if !record.is_moving && !verified.contains(&name) && asked < RECORDS_PER_ROUND {
             asked += 1;
             if let Some(path) = holding.paths().pop() {
                 match classes.class_of(&path).await {
@@ -123,26 +123,49 @@ async fn move_holding(
     holding: &Holding,
     class: &'static str,
 ) -> Result<bool> {
+    let record = || ClassRecord {
+        class: class.into(),
+        since: context.environment.now(),
+        bytes: holding.bytes(),
+        fingerprint: holding.fingerprint(),
+        is_moving: false,
+    };
+    let earlier = holding.record(&context.catalog.latest());
+    // An earlier release would take the mark for a move that has ended.
+    if context.catalog.format() >= SEVENTH
+        && holding.bytes() > 0
+        && earlier.as_ref().is_none_or(|it| !it.is_moving)
+    {
+        save_record(
+            context,
+            holding,
+            Some(ClassRecord { is_moving: true, ..earlier.unwrap_or_else(record) }),
+        )
+        .await?;
+    }
     let move_one = |path| async move { move_to_class(&context.store, classes, &path, class).await };
     match stream::iter(holding.paths()).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, move_one).await {
         Err(NotFound { .. }) => return Ok(false),
         moved => moved?,
     }
-    let (name, bytes) = (holding.record_name(), holding.bytes());
-    let version = context.catalog.latest().register(&name).map(|record| record.version);
-    let record = serde_json::to_vec(&ClassRecord {
-        class: class.into(),
-        since: context.environment.now(),
-        bytes,
-        fingerprint: holding.fingerprint(),
-    })?;
-    let update = match class == classes.all()[0].name {
-        true => version.map(|version| RegisterUpdate::delete(&name, version)),
-        false => Some(RegisterUpdate::set(&name, version, record)),
-    };
-    commit(context, update.into_iter().collect()).await?;
-    tracing::info!(record = name, class, bytes, "moved to another storage class");
+    save_record(context, holding, (class != classes.all()[0].name).then(record)).await?;
+    tracing::info!(
+        record = holding.record_name(),
+        class,
+        bytes = holding.bytes(),
+        "moved to another storage class"
+    );
     Ok(true)
+}
+
+async fn save_record(context: &Context, holding: &Holding, record: Option<ClassRecord>) -> Result<()> {
+    let name = holding.record_name();
+    let version = context.catalog.latest().register(&name).map(|record| record.version);
+    let update = match record {
+        Some(record) => Some(RegisterUpdate::set(&name, version, serde_json::to_vec(&record)?)),
+        None => version.map(|version| RegisterUpdate::delete(&name, version)),
+    };
+    commit(context, update.into_iter().collect()).await
 }
 
 async fn commit(context: &Context, registers: Vec<RegisterUpdate>) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -11,7 +11,8 @@ use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use spoor_catalog::{
-    Catalog, Command, FIFTH, FileOutcome, Member, PublishedFile, RegisterChange, RegisterUpdate, SIXTH,
+    Catalog, Command, FIFTH, FileOutcome, Member, PublishedFile, RegisterChange, RegisterUpdate, SEVENTH,
+    SIXTH,
 };
 use spoor_model::{
     Environment, FileId, FileRef, FileVersion, ObjectId, ObjectKind, SourceId, SystemClock, TimeRange,
@@ -22,7 +23,7 @@ use spoor_net::{Services, Transport};
 use spoor_records::{Block, Parser, read_file};
 use spoor_segment::{Builder, Router, build_segment};
 use spoor_store::testing::{Faults, FaultyStore};
-use spoor_store::{Cloud, Store, object_path, put_immutable};
+use spoor_store::{Cloud, Path, StorageClass, StorageClasses, Store, object_path, put_immutable};
 use spoor_upkeep::cold_storage::{Holding, Setting};
 use spoor_upkeep::policy::Policy;
 use spoor_upkeep::router_policy::routers_in;
@@ -371,4 +372,50 @@ async fn prints_with_a_class_of_their_own_do_not_wait_for_their_segment() {
             BTreeSet::from_iter(due.iter().map(|(it, class)| (matches!(it, Holding::Prints(_)), *class)));
         assert_eq!(Vec::from_iter(due), expected);
     }
+}
+
+/// The objects that are cold. A move of a segment's object has its effect, and is not answered while it `hangs`.
+#[derive(Debug)]
+struct Classes {
+    cold: Arc<Mutex<BTreeSet<Path>>>,
+    hangs: BTreeSet<Path>,
+}
+
+#[async_trait::async_trait]
+impl StorageClasses for Classes {
+    fn all(&self) -> &'static [StorageClass] {
+        const { &[StorageClass::new("hot", 0), StorageClass::new("cold", 30)] }
+    }
+
+    async fn class_of(&self, path: &Path) -> object_store::Result<String> {
+        Ok(if self.cold.lock().unwrap().contains(path) { "cold" } else { "hot" }.into())
+    }
+
+    async fn request_move(&self, path: &Path, class: &'static str) -> object_store::Result<()> {
+        match class {
+            "cold" => self.cold.lock().unwrap().insert(path.clone()),
+            _ => self.cold.lock().unwrap().remove(path),
+        };
+        if self.hangs.contains(path) { std::future::pending().await } else { Ok(()) }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_is_cut_short_is_undone_if_another_class_is_wanted_by_then() {
+    let (cluster, first) = Cluster::in_format(SEVENTH).await;
+    let all = BTreeSet::from_iter(Holding::all_in(&first.catalog.latest()).flat_map(|it| it.paths()));
+    let (cold, mut node) = (Arc::<Mutex<BTreeSet<Path>>>::default(), first);
+    let cold_ones = || (&*cold.lock().unwrap() & &all).len();
+    for (class, hangs, expected) in [("cold", all.clone(), 1), ("hot", BTreeSet::new(), 0)] {
+        let setting = Setting { class: Some(class.into()), prints_class: None, after_seconds: 0 };
+        let registers = vec![setting.update(&node.catalog.latest())];
+        node.catalog.commit(Command::Transact { registers, alerts: Vec::new() }).await.unwrap();
+        let storage_classes = Some(Arc::new(Classes { cold: cold.clone(), hangs }) as _);
+        let _upkeep = cluster.upkeep(&node, Config { storage_classes, ..only_routing() });
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(cold_ones(), expected, "{class}");
+        node.catalog.abort();
+        node = cluster.join("first").await;
+    }
+    assert_eq!(node.catalog.latest().registers("cold/").count(), 0);
 }

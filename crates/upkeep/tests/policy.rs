@@ -594,7 +594,8 @@ fn a_change_of_class_waits_for_the_least_time_if_it_is_to_a_colder_one_and_spare
         (30, false, true, [false; 3]),
     ] {
         let since = NOW.minus(Duration::from_hours(24 * days_in_cool));
-        let record = Some(ClassRecord { class: "cool".into(), since, bytes: 1, fingerprint: 0 });
+        let record =
+            Some(ClassRecord { class: "cool".into(), since, bytes: 1, fingerprint: 0, is_moving: false });
         let standing = Standing { record, is_finished, expires_soon, has_new_objects: false };
         assert_eq!(classes.map(|wanted| standing.is_due(&classes, wanted, NOW)), expected, "{standing:?}");
     }

@@ -171,3 +171,33 @@ async fn blobs_change_their_tier() {
     let user = start("az://index/spoor", None, &Azurite::variables(&azure.origin)).await;
     move_and_hunt(&user, &["Cold", "Hot"]).await;
 }
+
+/// Azure refuses one that does not.
+#[tokio::test(flavor = "multi_thread")]
+async fn behind_a_proxy_a_move_names_the_length_of_its_empty_body() {
+    use axum::extract::Request;
+    use axum::http::{Method, Response, StatusCode};
+
+    let scratch = tempfile::tempdir().unwrap();
+    let store = Server::start(Args::local(scratch.path().into())).await.unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (proxy, http) = (
+        format!("http://{}", listener.local_addr().unwrap()),
+        reqwest::Client::builder().no_proxy().build().unwrap(),
+    );
+    let relay = async move |request: Request| {
+        let (head, body) = request.into_parts();
+        if head.method == Method::PUT && !head.headers.contains_key("content-length") {
+            return Err(StatusCode::LENGTH_REQUIRED);
+        }
+        let body = axum::body::to_bytes(body, usize::MAX).await.map_err(|_| StatusCode::BAD_REQUEST)?;
+        let reply =
+            http.request(head.method, head.uri.to_string()).headers(head.headers).body(body).send().await;
+        reply.map(Response::from).map_err(|_| StatusCode::BAD_GATEWAY)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(relay)).into_future());
+    let variables =
+        [("HTTP_PROXY", &*proxy), ("NO_PROXY", ""), ("no_proxy", "")].map(|(a, b)| (a.into(), b.into()));
+    move_and_hunt(&start("s3://index/spoor", Some(store.endpoint()), &variables).await, &["GLACIER_IR"])
+        .await;
+}

@@ -520,6 +520,11 @@ impl Service {
                 google::sign(&mut request, grant.secret.as_ref()).map_err(Refusal::of_the_setup)?
             }
         }
+        // The client for proxies names no length for an empty body, and Azure answers that with 411.
+        if matches!(*request.method(), Method::PUT | Method::POST) {
+            let length = request.body().content_length();
+            request.headers_mut().insert(CONTENT_LENGTH, length.into());
+        }
         route.send(request).await.map_err(|error| route.unreachable(&error))
     }
 
