@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/save.rs:474 asks Head::descends_from (catalog/src/log/head.rs:151-159), which knows only the last TERMS_KEPT=32 terms (head.rs:12).
 
-**It stands.** No fix has been tried.
+**Fix.** Before a manifest names a version of the head, a commit notes that version in a register of the place (`backup/src/descent.rs`). Every later state has the note, and no other history does. For a place that 0.5.0 wrote last, the register `backup/last` is the proof, so a cluster that is refused today goes on after its upgrade. See [the decision](../what-a-backups-place-keeps.md).
 
-**Test.** `known_issue_backups_stop_after_many_restarts`, which is expected to fail.
+**Test.** `backups_go_on_after_any_number_of_leaders_but_not_from_another_history` in `backup/tests/backup.rs`.
+
+**Cost.** Two more commits for each backup, one for each save of its progress, and a register of some 60 bytes for each place.

@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/restore.rs:190-197 and save.rs:436 copy loose objects one at a time, with about five requests each, and the restore does so before the head; alerts/src/batch/appendix.rs:103 and salvage.rs:74 add to traces/ for good.
 
-**It stands.** No fix has been tried.
+**Fix.** Traces and rule texts are backed up under their own keys, 128 at once. A restore copies them after the head, and nodes read them from the backup meanwhile. Those of an older backup have other keys there, so they are still copied before the head, but 128 at once.
 
-**Test.** `known_issue_restore_copies_traces_one_by_one`, which is expected to fail.
+**Test.** `traces_are_copied_many_at_once_and_nodes_start_before_they_are_restored` in `backup/tests/backup.rs`.
+
+**Cost.** The first backup after the upgrade copies each trace once more. The manifest still has an entry for each.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of the time: backup/src/listing.rs:101-121: every object outside the known folders and the present sources is a loose object; restore.rs:184-196 writes them.
 
-**Fix.** At a bucket's root, backups and restores take only the folders that an index writes. Under a prefix or in a directory they still take every folder but a present source's, so that a new one cannot be forgotten. Logs of a removed source inside such an area are still copied.
+**Fix.** Backups and restores take only the folders that an index writes. The first fix did so only at a bucket's root, so that a new folder could not be forgotten elsewhere. That left the logs of a removed source inside a prefix or a directory. Now the test of the backup's guide checks that a real index has no folder that backups do not know.
 
-**Test.** `at_the_root_of_a_bucket_only_the_indexs_own_folders_are_backed_up` in `backup/tests/backup.rs`.
+**Test.** `only_the_indexs_own_folders_are_backed_up` in `backup/tests/backup.rs`.

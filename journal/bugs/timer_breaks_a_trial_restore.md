@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/manifest.rs:197 and prune.rs:20 know nothing of a restore that reads a backup; restore.rs:63-66 can resume only from that very backup.
 
-**It stands.** No fix has been tried.
+**Fix.** A restore writes a hold into the backup's place, with its own copy of the backup's entry, and deletes it when it ends. Pruning keeps what a hold names. A hold lapses seven days after its restore last ran. See [the decision](../what-a-backups-place-keeps.md).
 
-**Test.** `known_issue_timer_breaks_a_trial_restore`, which is expected to fail.
+**Test.** `later_backups_spare_what_an_interrupted_restore_reads_until_it_ends_or_is_abandoned` in `backup/tests/backup.rs`.
+
+**Cost.** One more listing for each backup. A restore that may not write in the place gets no hold, and says so.

@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: backup/src/manifest.rs:183 (Manifest::add) drops the last backup of the earlier format like any other; the guide does not say to use another place.
 
-**It stands.** No fix has been tried.
+**Fix.** The last backup of each earlier format, and its last whole one, stay until a backup is given `--drop-old-formats`. Each backup names them. Such a backup keeps only its own alerts from being pruned. See [the decision](../what-a-backups-place-keeps.md).
 
-**Test.** `known_issue_timer_deletes_the_way_back_from_upgrade`, which is expected to fail.
+**Test.** `the_way_back_from_an_upgrade_stays_until_it_is_dropped_and_keeps_only_its_own_alerts` in `backup/tests/backup.rs`.
+
+**Cost.** Lines that are erased after an upgrade stay in that backup until the operator drops it.

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::Error;
 use crate::listing::{children, keys_in};
 
-const OBJECTS_AT_ONCE: usize = 128;
+pub(crate) const OBJECTS_AT_ONCE: usize = 128;
 const TRIES: usize = 3;
 /// Most objects are smaller, and take one read. Of a larger one the size is asked, and room is waited for.
 const SMALL_BYTES: u64 = 256 << 10;
@@ -88,6 +88,11 @@ impl Copier {
             }
         }
         Err(Error::cannot("copy", key, "its bytes keep changing on the way"))
+    }
+
+    pub async fn has_equal_copy(&self, key: &Path) -> Result<bool, Error> {
+        let Some((bytes, _room)) = self.read(key).await? else { return Ok(false) };
+        holds(&self.copies, key, &bytes).await
     }
 
     async fn read(&self, key: &Path) -> Result<Option<(Bytes, Option<SemaphorePermit<'_>>)>, Error> {

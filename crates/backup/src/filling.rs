@@ -6,15 +6,16 @@ use std::ops::Bound::Unbounded;
 use futures::TryStreamExt;
 use object_store::ObjectMeta;
 use spoor_catalog::{Ledger, Snapshot};
-use spoor_model::{ObjectId, ObjectKind};
+use spoor_model::{Environment, ObjectId, ObjectKind};
 use spoor_store::{Path, Store};
 
 use crate::Error;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copier, Counter};
+use crate::deletion::delete;
+use crate::holds::Holder;
 use crate::listing::audit_folder_and_key;
 use crate::listing::{AUDIT, is_as_long, list_replaced};
-use crate::prune::delete;
 use crate::restoring::MARKER;
 
 const BATCHES_PER_STEP: usize = 2_048;
@@ -24,8 +25,9 @@ pub struct Filling {
     pub(crate) index: Store,
     pub(crate) counter: Counter,
     pub(crate) copier: Copier,
-    /// What the catalog names and the backup has, but for alerts.
+    /// What the backup has under the keys that the index needs, but for alerts and audit records.
     pub(crate) objects: Vec<ObjectMeta>,
+    pub(crate) holder: Holder,
     /// The backup's.
     pub(crate) ledger: Ledger,
     /// What the backup was known to lack.
@@ -43,6 +45,12 @@ impl Filling {
         self.ledger.snapshot()
     }
 
+    /// Keeps later backups from deleting what is to be copied, even while the restore is interrupted. It is the only write to
+    /// the backup's place, and the restore can do without it. Gives why it was not made.
+    pub async fn hold(&self, environment: &Environment) -> Option<Error> {
+        self.holder.hold(environment).await.err()
+    }
+
     /// Has blobs and alerts checked too.
     pub fn checking(self, checks: Checks) -> Self {
         Self { checks: Some(checks), ..self }
@@ -51,17 +59,21 @@ impl Filling {
     /// Once it returns, the index needs nothing of the backup. Gives the keys of what is missing or corrupt in both. What
     /// nodes have meanwhile deleted and this brings back, they delete again.
     pub async fn finish(self) -> Result<BTreeSet<String>, Error> {
+        self.holder.during(self.copy_everything()).await
+    }
+
+    async fn copy_everything(&self) -> Result<BTreeSet<String>, Error> {
         let mut lacking = self.copy_named().await?;
         lacking.extend(self.copy_alerts().await?);
         lacking.extend(self.copy_audit().await?);
         self.ledger.check().await?;
         delete(&self.index, &[MARKER.into()]).await?;
-        Ok(lacking.iter().map(Path::to_string).chain(self.missing).collect())
+        Ok(lacking.iter().map(Path::to_string).chain(self.missing.clone()).collect())
     }
 
     async fn copy_named(&self) -> Result<Vec<Path>, Error> {
         let held = list_replaced(&self.index).await?;
-        // Segments come first, which sort last.
+        // The last keys come first, and so segments before the ledger.
         if let Some(key) = self.copier.copy_lacking(&self.objects, &held, is_as_long).await?.first() {
             return Err(Error::Refused(format!("{key} has left the backup, which later ones have replaced")));
         }

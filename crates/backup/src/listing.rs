@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ListResult, ObjectMeta};
 use spoor_catalog::{FileEntry, Snapshot};
-use spoor_model::ObjectKind;
 use spoor_store::{Location, Path, ReadError, RefusalKind, Retry, Store, object_key, object_path};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -93,8 +92,9 @@ pub(crate) fn fingerprint(ObjectMeta { location, size, e_tag, .. }: &ObjectMeta)
     xxh3_64(format!("{location} {size} {}", e_tag.as_deref().unwrap_or_default()).as_bytes())
 }
 
+/// And the lasting ones.
 pub(crate) async fn list_replaced(store: &Store) -> Result<Vec<ObjectMeta>, Error> {
-    let folders = REPLACED.map(Path::from);
+    let folders = Vec::from_iter(REPLACED.into_iter().chain(LASTING).map(Path::from));
     let listed = futures::future::try_join_all(folders.iter().map(|folder| all_below(store, folder))).await?;
     Ok(listed.concat())
 }
@@ -103,12 +103,11 @@ pub(crate) fn is_lasting(key: &str) -> bool {
     key.split_once('/').is_some_and(|(folder, _)| LASTING.contains(&folder))
 }
 
-/// Which of the objects under an index's URL are its own.
+/// Which of the objects under an index's URL are its [loose](loose_objects) ones. Other folders may hold anything, such as
+/// the logs of a source that has been removed.
 pub(crate) struct Area {
     /// The folders of the sources that lie inside it.
     logs: Vec<Path>,
-    /// The root of a bucket may hold anything else too, such as the logs of a source that has been removed.
-    is_shared: bool,
 }
 
 impl Area {
@@ -118,28 +117,22 @@ impl Area {
         let audit = sources().find(|it| it.is_internal());
         let index = audit.and_then(|it| Location::parse(it.url.strip_suffix(&format!("/{AUDIT}"))?).ok());
         let folders = sources().filter_map(|it| index.as_ref()?.prefix_of(&Location::parse(&it.url).ok()?));
-        Self {
-            logs: folders.filter(|it| !it.is_empty()).map(|it| object_path(&it)).collect(),
-            is_shared: matches!(&index, Some(Location::Bucket { prefix, .. }) if prefix.is_empty()),
-        }
+        Self { logs: folders.filter(|it| !it.is_empty()).map(|it| object_path(&it)).collect() }
     }
 
     pub fn owns(&self, key: &Path) -> bool {
-        let is_known = || LASTING.into_iter().chain([CLUSTER]).any(|it| key.prefix_matches(&it.into()));
-        !self.logs.iter().any(|it| key.prefix_matches(it)) && (!self.is_shared || is_known())
+        loose_folders().any(|it| key.prefix_matches(&it))
+            && !self.logs.iter().any(|it| key.prefix_matches(it))
     }
 }
 
-/// All of an index that the catalog does not name and that is no audit record, such as the nodes' sealed key. Nothing is
-/// known of them, so any may be overwritten or deleted.
+fn loose_folders() -> impl Iterator<Item = Path> {
+    LASTING.into_iter().chain([CLUSTER]).map(Path::from)
+}
+
+/// All of an index that the catalog does not name and that is no audit record, such as the nodes' sealed key.
 pub(crate) async fn loose_objects(index: &Store, area: &Area) -> Result<Vec<ObjectMeta>, Error> {
-    let known = Vec::from_iter(ObjectKind::ALL.map(ObjectKind::folder).into_iter().chain([CATALOG, AUDIT]));
-    let (mut loose, mut folders) = (Vec::new(), vec![Path::default()]);
-    while let Some(folder) = folders.pop() {
-        let ListResult { objects, common_prefixes, .. } = children(index, &folder).await?;
-        loose.extend(objects.into_iter().filter(|it| area.owns(&it.location)));
-        folders
-            .extend(common_prefixes.into_iter().filter(|it| !known.contains(&it.as_ref()) && area.owns(it)));
-    }
-    Ok(loose)
+    let listed = loose_folders().map(|folder| async move { children(index, &folder).await });
+    let objects = futures::future::try_join_all(listed).await?.into_iter().flat_map(|it| it.objects);
+    Ok(objects.filter(|it| area.owns(&it.location)).collect())
 }

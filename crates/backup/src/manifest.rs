@@ -15,7 +15,7 @@ use crate::Error;
 use crate::scrub::Scrubbed;
 
 const FORMAT: u32 = 1;
-/// The one before the newest lasts while a restore from it runs, and through one mistake that a backup has copied.
+/// The one before the newest lasts through one mistake that a backup has copied.
 const KEPT_BY_DEFAULT: usize = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,9 @@ pub(crate) struct Manifest {
     format: u32,
     /// Lets a writer whose reply was lost recognise its own write.
     nonce: u64,
+    /// Names the place in the [catalog's notes](crate::descent), whatever URL leads there. It is 0 until they have one.
+    #[serde(default)]
+    pub place: u64,
     pub keep: usize,
     pub segments: Segments,
     /// The expired alerts up to here have been deleted from the backup.
@@ -100,7 +103,7 @@ pub(crate) struct Backup {
     pub catalog: Image,
 }
 
-/// Each version has a key of its own in the backup, so that copying it overwrites no other.
+/// See [`crate::loose`].
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct LooseObject {
     pub etag: Option<String>,
@@ -121,6 +124,7 @@ impl Manifest {
         Self {
             format,
             nonce,
+            place: 0,
             keep,
             segments,
             alerts_pruned_through,
@@ -193,17 +197,41 @@ impl Manifest {
         self.backups.iter().rfind(|it| it.lacks_at_most_alerts())
     }
 
+    /// The IDs of the images from which the next backup may go on.
+    pub fn last_images(&self) -> BTreeSet<u64> {
+        let images =
+            [self.backups.last().map(|it| &it.catalog), self.unfinished.as_ref().map(|it| &it.catalog)];
+        images.into_iter().flatten().map(Image::id).collect()
+    }
+
+    /// The number of the oldest backup that needs no reason to be kept.
+    pub fn first_kept(&self) -> u64 {
+        self.backups.last().map_or(0, |last| (last.number + 1).saturating_sub(self.keep as u64))
+    }
+
+    /// Whether it is the last backup, or the last whole one, that the release of an earlier format can restore.
+    pub fn is_way_back(&self, backup: &Backup) -> bool {
+        let format = backup.catalog.format();
+        let mut later = self.backups.iter().filter(|it| it.number > backup.number);
+        let replaces_it = |it: &Backup| {
+            it.catalog.format() == format && (it.missing.is_empty() || !backup.missing.is_empty())
+        };
+        later.clone().any(|it| it.catalog.format() > format) && !later.any(replaces_it)
+    }
+
     /// Adds one, and lets go of the oldest. Backups that lack objects never push out the last whole one.
-    pub fn add(&mut self, backup: Backup) {
-        let first_kept = (backup.number + 1).saturating_sub(self.keep as u64);
+    pub fn add(&mut self, backup: Backup, keeps_way_back: bool) {
         self.backups.push(backup);
         // Backups share their alerts, so an earlier one has none of those that stay lost.
         let lacks_only_lost_alerts = matches!(&self.backups[..], [.., before, last] if before.missing == last.missing
             && last.lacks_at_most_alerts());
         let last_whole = self.backups.iter().rfind(|it| it.missing.is_empty()).map(|it| it.number);
         let last_whole = last_whole.filter(|_| !lacks_only_lost_alerts);
-        let spared = [last_whole, self.last_with_all_lines().map(|it| it.number)];
-        self.backups.retain(|it| it.number >= first_kept || spared.contains(&Some(it.number)));
+        let ways_back = self.backups.iter().filter(|it| keeps_way_back && self.is_way_back(it));
+        let spared =
+            Vec::from_iter(ways_back.chain(self.last_with_all_lines()).map(|it| it.number).chain(last_whole));
+        let first_kept = self.first_kept();
+        self.backups.retain(|it| it.number >= first_kept || spared.contains(&it.number));
         self.unfinished = None;
     }
 }

@@ -6,45 +6,88 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{AlertPosition, Ledger};
-use spoor_model::{Environment, ObjectKind};
-use spoor_store::{Path, ReadError, RefusalKind, Retry, Store};
+use futures::{StreamExt, TryStreamExt};
+use serde::Serialize;
+use spoor_catalog::{AlertPosition, CatalogError, Ledger, RewrittenBatch};
+use spoor_model::{Environment, ObjectKind, Timestamp};
+use spoor_store::{Path, Store};
 
 use crate::Error;
+use crate::deletion::delete;
+use crate::holds::Hold;
 use crate::manifest::Manifest;
 
 const DELETIONS_PER_STEP: usize = 1_000;
+
+/// A backup that is kept beyond `keep`, until someone acts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "reason", rename_all = "snake_case")]
+pub enum Spared {
+    Upgrade { number: u64, format: u16 },
+    Restore { number: u64, index: String, until: Timestamp },
+}
+
+pub(crate) fn spared(manifest: &Manifest, holds: &[Hold]) -> Vec<Spared> {
+    let old =
+        manifest.backups.iter().filter(|it| it.number < manifest.first_kept() && manifest.is_way_back(it));
+    let held = holds.iter().filter(|it| it.backup.number < manifest.first_kept());
+    old.map(|it| Spared::Upgrade { number: it.number, format: it.catalog.format() })
+        .chain(held.map(|it| Spared::Restore {
+            number: it.backup.number,
+            index: it.index_url.clone(),
+            until: it.until,
+        }))
+        .collect()
+}
 
 /// `listed` are the objects that were there before the newest backup chose its commit.
 pub(crate) async fn prune(
     target: &Store,
     manifest: &mut Manifest,
+    holds: &[Hold],
     mut listed: BTreeSet<Path>,
     latest_format: u16,
     environment: &Environment,
 ) -> Result<(), Error> {
-    let mut oldest = None;
-    for backup in manifest.backups.iter().rev() {
-        let ledger = backup.catalog.open(target.clone(), latest_format).await?;
+    // A spared backup may be months old. It keeps its own alerts, and none that came after it.
+    let (mut oldest, mut spared, first_kept) = (None, Vec::new(), manifest.first_kept());
+    let held = holds.iter().map(|it| &it.backup).filter(|it| it.number < first_kept);
+    for backup in manifest.backups.iter().rev().chain(held) {
+        let ledger = match backup.catalog.open(target.clone(), latest_format).await {
+            // It can give nothing back, and must not stop all pruning.
+            Err(CatalogError::Missing(_)) if backup.number < first_kept => continue,
+            opened => opened?,
+        };
         let loose = backup.loose_objects.values().map(|copy| copy.key.as_str().into());
         ledger.named_objects().into_iter().chain(loose).for_each(|key| _ = listed.remove(&key));
-        oldest = Some((ledger, backup.last_expired.unwrap_or(0)));
+        if backup.number < first_kept {
+            spared.push((backup.alerts_through, backup.catalog.seq()));
+        } else {
+            oldest = Some((ledger, backup.last_expired.unwrap_or(0)));
+        }
     }
     for step in Vec::from_iter(listed).chunks(DELETIONS_PER_STEP) {
         delete(target, step).await?;
     }
     let Some((oldest, last_expired)) = oldest else { return Ok(()) };
     let rewritten = oldest.batches_rewritten_after(manifest.rewrites_pruned_through).await?;
+    let is_needed =
+        |it: &RewrittenBatch| spared.iter().any(|&(through, seq)| it.position <= through && it.seq > seq);
+    let (waiting, rewritten): (Vec<_>, Vec<_>) = rewritten.into_iter().partition(is_needed);
     for step in rewritten.chunks(DELETIONS_PER_STEP) {
         delete(target, &Vec::from_iter(step.iter().map(|it| it.old.key(ObjectKind::Alerts).into()))).await?;
     }
-    manifest.rewrites_pruned_through =
-        rewritten.iter().map(|it| it.seq).fold(manifest.rewrites_pruned_through, u64::max);
+    let first_waiting = waiting.iter().map(|it| it.seq).min().unwrap_or(u64::MAX);
+    let done = rewritten.iter().map(|it| it.seq).filter(|seq| *seq < first_waiting);
+    manifest.rewrites_pruned_through = done.fold(manifest.rewrites_pruned_through, u64::max);
     let (through, mut passed_over) = (last_expired.max(manifest.alerts_pruned_through), Vec::new());
     let new = manifest.alerts_pruned_through + 1..=through;
-    for stretch in [manifest.alerts_passed_over.clone(), vec![new]].concat() {
-        prune_alerts(target, &oldest, stretch, &mut passed_over).await?;
+    let spared_through = spared.iter().map(|(through, _)| *through).max().unwrap_or(0);
+    for (first, last) in
+        manifest.alerts_passed_over.iter().cloned().chain([new]).map(RangeInclusive::into_inner)
+    {
+        pass_over(first..=last.min(spared_through), &mut passed_over);
+        prune_alerts(target, &oldest, first.max(spared_through + 1)..=last, &mut passed_over).await?;
     }
     if rewritten.is_empty()
         && (through, &passed_over) == (manifest.alerts_pruned_through, &manifest.alerts_passed_over)
@@ -68,8 +111,7 @@ async fn prune_alerts(
         let mut keys = Vec::new();
         for batch in &batches {
             if !batch.is_expired() || ledger.keeps_alerts(batch.meta.object).await? {
-                let before = passed_over.pop_if(|last| last.end() + 1 == batch.position);
-                passed_over.push(before.map_or(batch.position, |it| *it.start())..=batch.position);
+                pass_over(batch.position..=batch.position, passed_over);
             } else {
                 keys.push(batch.meta.object.key(ObjectKind::Alerts).into());
             }
@@ -79,17 +121,9 @@ async fn prune_alerts(
     Ok(())
 }
 
-pub(crate) async fn delete(store: &Store, keys: &[Path]) -> Result<(), Error> {
-    let Some(first) = keys.first() else { return Ok(()) };
-    let attempt = || async move {
-        let mut deletions = store.delete_stream(stream::iter(keys.to_vec()).map(Ok).boxed());
-        while let Some(deleted) = deletions.next().await {
-            if !matches!(deleted, Err(object_store::Error::NotFound { .. })) {
-                deleted?;
-            }
-        }
-        Ok(())
-    };
-    let deleted = Retry::BRIEFLY.run(attempt, |error| RefusalKind::of(error).may_pass().into()).await;
-    deleted.map_err(|error| Error::cannot("delete", first, ReadError::from(error)))
+fn pass_over(stretch: RangeInclusive<AlertPosition>, passed_over: &mut Vec<RangeInclusive<AlertPosition>>) {
+    if !stretch.is_empty() {
+        let before = passed_over.pop_if(|last| last.end() + 1 == *stretch.start());
+        passed_over.push(*before.as_ref().unwrap_or(&stretch).start()..=*stretch.end());
+    }
 }

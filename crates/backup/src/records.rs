@@ -54,7 +54,7 @@ pub fn needs_old_ids(snapshot: &Snapshot) -> bool {
     (has(LastBackup::REGISTER) || has(Restored::REGISTER)) && !has(KNOWS_NEW_IDS)
 }
 
-fn decode<T: DeserializeOwned>(snapshot: &Snapshot, name: &str) -> Option<T> {
+pub(crate) fn decode<T: DeserializeOwned>(snapshot: &Snapshot, name: &str) -> Option<T> {
     serde_json::from_slice(&snapshot.register(name)?.value).ok()
 }
 

@@ -5,15 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{CatalogError, Revival, Snapshot};
 use spoor_model::{Environment, ObjectKind, SourceId, TimeRange, Timestamp};
 use spoor_store::{ReadError, Store, object_path, put_immutable};
 
 use crate::Error;
-use crate::copier::{Copier, Counter};
+use crate::copier::{Copier, Counter, OBJECTS_AT_ONCE};
 use crate::filling::Filling;
+use crate::holds::Holder;
 use crate::listing::{Area, is_folder, is_lasting, list_replaced, loose_objects};
-use crate::manifest::{Backup, Manifest};
+use crate::manifest::{Backup, LooseObject, Manifest};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
 
@@ -29,7 +31,6 @@ pub struct Plan {
     pub others: BTreeMap<u64, Timestamp>,
     /// What the catalog needs, cannot derive, and will not have.
     pub missing: BTreeSet<String>,
-    backup: Backup,
     revival: Revival,
     filling: Filling,
 }
@@ -51,7 +52,7 @@ impl Restore {
     /// Writes nothing. It takes the newest backup, unless `number` names another.
     pub async fn open(
         (url, source): (String, Store),
-        index: Store,
+        (index_url, index): (String, Store),
         number: Option<u64>,
         latest_format: u16,
     ) -> Result<Self, Error> {
@@ -61,7 +62,10 @@ impl Restore {
             false => None,
         };
         let begun = existing.as_ref().map(|it| Restored::of(it).ok_or_else(has_a_catalog)).transpose()?;
-        let backups = Manifest::load(&source).await?.map(|manifest| manifest.backups).unwrap_or_default();
+        let mut backups = kept_in(&source).await?;
+        if begun.as_ref().is_some_and(|begun| backups.iter().all(|it| it.number != begun.number)) {
+            backups.extend(Holder::held_for(&source, &index_url).await?);
+        }
         let mut others = BTreeMap::from_iter(backups.iter().map(|it| (it.number, it.taken_at)));
         let backup = choose(&url, backups, number.or(begun.as_ref().map(|it| it.number)))?;
         others.remove(&backup.number);
@@ -75,15 +79,20 @@ impl Restore {
             return Err(Error::Refused(format!("backup {} is damaged: {key} is missing", backup.number)));
         }
         let ledger = backup.catalog.open(source.clone(), latest_format).await?;
-        let (will_come, counter) = (&ledger.named_objects() & &held, Counter::default());
+        let lasting = backup.loose_objects.iter().filter(|(name, copy)| **name == copy.key);
+        let lasting = Vec::from_iter(lasting.map(|(name, _)| name.clone()));
+        let mut needed = ledger.named_objects();
+        needed.extend(lasting.iter().map(|key| key.as_str().into()));
+        let (will_come, counter) = (&needed & &held, Counter::default());
         objects.retain(|it| will_come.contains(&it.location));
         let blobs = ledger.snapshot().vital_blobs().into_iter().map(|id| id.key(ObjectKind::Blob));
         let was_taken = |id| backup.took_all_segments || backup.segments_with_copies.contains(&id);
         let taken = ledger.snapshot().segments().filter(|it| was_taken(it.meta.id));
         let taken = taken.flat_map(|it| &it.meta.objects).map(|id| id.key(ObjectKind::Segment));
         let mut missing = backup.missing.clone();
-        missing.extend(blobs.chain(taken).filter(|key| !held.contains(&key.as_str().into())));
+        missing.extend(blobs.chain(taken).chain(lasting).filter(|key| !held.contains(&key.as_str().into())));
         let filling = Filling {
+            holder: Holder { place: source.clone(), index_url, backup: backup.clone() },
             copier: Copier::new(source, index.clone(), counter.clone()),
             index: index.clone(),
             counter,
@@ -108,8 +117,12 @@ impl Restore {
             takes_over_at: None,
             access: Default::default(),
         };
-        Ok(Self::New(Plan { restored, others, missing, backup, revival, filling }.into()))
+        Ok(Self::New(Plan { restored, others, missing, revival, filling }.into()))
     }
+}
+
+async fn kept_in(place: &Store) -> Result<Vec<Backup>, Error> {
+    Ok(Manifest::load(place).await?.map(|manifest| manifest.backups).unwrap_or_default())
 }
 
 fn has_a_catalog() -> Error {
@@ -170,7 +183,19 @@ impl Plan {
         times.into_iter().filter_map(gap).collect()
     }
 
-    /// Comes before any other write, so that no source around the index takes its objects for logs.
+    /// As [`Filling::hold`]. It fails if later backups have dropped this one since the plan was made.
+    pub async fn hold(&self, environment: &Environment) -> Result<Option<Error>, Error> {
+        let (holder, failure) = (&self.filling.holder, self.filling.hold(environment).await);
+        if kept_in(&holder.place).await?.iter().all(|it| it.number != holder.backup.number) {
+            holder.release().await;
+            return Err(Error::Refused(
+                "later backups have replaced this one meanwhile; run this again".into(),
+            ));
+        }
+        Ok(failure)
+    }
+
+    /// Comes before any other write to the index, so that no source around the index takes its objects for logs.
     pub async fn mark_index(&self) -> Result<(), Error> {
         let marked = put_immutable(&self.filling.index, &MARKER.into(), encode(&self.restored)).await;
         marked.map_err(|error| Error::cannot("write", MARKER, ReadError::from(error)))
@@ -179,25 +204,12 @@ impl Plan {
     /// Makes the catalog, in a time that grows only with the snapshot. Nodes may start once this returns.
     pub async fn begin(mut self, environment: &Environment) -> Result<Filling, Error> {
         self.mark_index().await?;
-        // A backup of an earlier release may hold logs.
-        let (index, area) = (&self.filling.index, Area::of(self.snapshot()));
-        let is_own = |name: &str| !is_folder(name) && area.owns(&object_path(name));
-        // One that has survived is no older than its copy.
-        let left = loose_objects(index, &area).await?.into_iter().filter(|it| it.size > 0);
-        let left = BTreeSet::from_iter(left.map(|it| it.location));
-        for (name, copy) in self.backup.loose_objects.iter().filter(|(name, _)| is_own(name)) {
-            let key = object_path(name);
-            if !left.contains(&key)
-                && !self.filling.copier.copy_listed(&copy.key.as_str().into(), &key).await?
-            {
-                if !is_lasting(name) {
-                    return Err(Error::Refused(format!(
-                        "the backup is damaged: its copy of {name} is missing"
-                    )));
-                }
-                self.missing.insert(name.clone());
-                self.filling.missing.insert(name.clone());
+        for name in self.copy_renamed().await? {
+            if !is_lasting(&name) {
+                return Err(Error::Refused(format!("the backup is damaged: its copy of {name} is missing")));
             }
+            self.missing.insert(name.clone());
+            self.filling.missing.insert(name);
         }
         // Only the marker has the way to the backup, since that goes when the restore ends.
         let restored = Restored { access: Default::default(), ..self.restored.clone() };
@@ -210,5 +222,26 @@ impl Plan {
             Err(CatalogError::AlreadyExists) => Err(has_a_catalog()),
             created => Ok(created.map(|()| self.filling)?),
         }
+    }
+
+    /// Copies the loose objects that have other keys in the backup, where nodes would not find them. Gives those that it lacks.
+    async fn copy_renamed(&self) -> Result<Vec<String>, Error> {
+        let (Filling { index, copier, holder, .. }, area) = (&self.filling, Area::of(self.snapshot()));
+        // One that has survived is no older than its copy.
+        let left = loose_objects(index, &area).await?.into_iter().filter(|it| it.size > 0);
+        let left = BTreeSet::from_iter(left.map(|it| it.location));
+        let mut due = holder.backup.loose_objects.clone();
+        // A backup of an earlier release may hold logs.
+        due.retain(|name, copy| {
+            *name != copy.key
+                && !is_folder(name)
+                && area.owns(&object_path(name))
+                && !left.contains(&object_path(name))
+        });
+        let if_lacking = |(name, copy): (String, LooseObject)| async move {
+            Ok((!copier.copy_listed(&copy.key.into(), &object_path(&name)).await?).then_some(name))
+        };
+        let copies = stream::iter(due).map(if_lacking).buffer_unordered(OBJECTS_AT_ONCE);
+        copies.try_filter_map(|lacking| std::future::ready(Ok(lacking))).try_collect().await
     }
 }

@@ -22,14 +22,17 @@ use crate::Error;
 use crate::changes::Changes;
 use crate::checker::{Checker, Checks, Item};
 use crate::copier::{Copied, Copier, Counter};
+use crate::descent::{self, Past};
+use crate::holds::Hold;
 use crate::listing::{
-    AUDIT, AUTHORITY, Area, CATALOG, LOOSE, fingerprint, is_as_long, is_empty, is_lasting, list_replaced,
+    AUDIT, AUTHORITY, Area, CATALOG, fingerprint, is_as_long, is_empty, is_lasting, list_replaced,
     loose_objects,
 };
+use crate::loose::LooseCopier;
 use crate::lost_copies::lost_copies;
 use crate::manifest::{Alerts, Backup, LooseObject, Manifest, Segments};
-use crate::prune::prune;
-use crate::records::{KNOWS_NEW_IDS, LastBackup, Restored, encode};
+use crate::prune::{Spared, prune, spared};
+use crate::records::{KNOWS_NEW_IDS, LastBackup, encode};
 
 const KEPT_MAX: usize = 30;
 const ATTEMPTS: usize = 20;
@@ -38,12 +41,14 @@ const SAVE_PROGRESS_EVERY: Duration = Duration::from_secs(10);
 /// An index that lacks more is being destroyed, and is no longer worth a backup.
 const MISSING_MAX: usize = 10_000;
 
-/// Each is remembered in the backup, and stays as it was if it is left out.
+/// The first two are remembered in the backup, and stay as they were if they are left out.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Options {
     /// How many backups to keep.
     pub keep: Option<usize>,
     pub segments: Option<Segments>,
+    /// Lets go of the backups that are kept only as the way back from an upgrade.
+    pub drop_old_formats: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -54,6 +59,7 @@ pub struct Report {
     pub copied: Copied,
     /// What was missing or corrupt in the index. What is corrupt is copied too, since the rest of it may be nowhere else.
     pub missing: BTreeSet<String>,
+    pub spared: Vec<Spared>,
     /// Why what only older backups needed is still there.
     pub cleanup_error: Option<String>,
 }
@@ -66,6 +72,9 @@ pub struct Session {
     target: Store,
     environment: Environment,
     manifest: Manifest,
+    /// The [`Manifest::last_images`] of the one that is stored.
+    stored_images: BTreeSet<u64>,
+    drop_old_formats: bool,
     alerts: Alerts,
     counter: Counter,
     copier: Copier,
@@ -117,6 +126,10 @@ impl Session {
                 "{url} holds a backup of another index, or of a later state of this one; back up to another place"
             ))
         })?;
+        let stored_images = manifest.last_images();
+        if manifest.place == 0 {
+            manifest.place = environment.random();
+        }
         let (counter, held) = (Counter::default(), BTreeSet::new());
         let copier = Copier::new(index.clone(), target.clone(), counter.clone()).without_comparing(CATALOG);
         Ok(Self {
@@ -126,6 +139,8 @@ impl Session {
             target,
             environment,
             manifest,
+            stored_images,
+            drop_old_formats: options.drop_old_formats,
             alerts,
             counter,
             copier,
@@ -167,16 +182,19 @@ impl Session {
         self.manifest.fingerprints = objects.iter().filter(|it| is_sound(it)).map(fingerprint).collect();
         let Backup { number, taken_at, .. } = backup;
         let (commit, missing) = (backup.catalog.seq(), &backup.missing | &self.lacking);
-        self.manifest.add(backup);
-        self.manifest.save(&self.target, &self.environment).await?;
+        self.manifest.add(backup, !self.drop_old_formats);
+        self.save_manifest().await?;
         if missing.is_empty() {
             self.record(taken_at).await;
         }
-        let pruned =
-            prune(&self.target, &mut self.manifest, listed, self.catalog.latest_format(), &self.environment)
-                .await;
-        let cleanup_error = pruned.err().map(|error| error.to_string());
-        Ok(Report { number, taken_at, commit, copied: self.counter.read(), missing, cleanup_error })
+        let (format, holds) =
+            (self.catalog.latest_format(), Hold::all_in(&self.target, self.environment.now()).await);
+        let spared = spared(&self.manifest, holds.as_deref().unwrap_or_default());
+        let pruned = async {
+            prune(&self.target, &mut self.manifest, &holds?, listed, format, &self.environment).await
+        };
+        let cleanup_error = pruned.await.err().map(|error| error.to_string());
+        Ok(Report { number, taken_at, commit, copied: self.counter.read(), missing, spared, cleanup_error })
     }
 
     /// See [`crate::needs_old_ids`].
@@ -427,23 +445,15 @@ impl Session {
         last: Option<&Backup>,
         snapshot: &Snapshot,
     ) -> Result<BTreeMap<String, LooseObject>, Error> {
-        let mut copies = BTreeMap::new();
-        for object in loose_objects(&self.index, &Area::of(snapshot)).await? {
-            let name = object_key(&object.location);
-            let known = last.and_then(|last| last.loose_objects.get(&name));
-            if let Some(copy) = known.filter(|copy| copy.etag.is_some() && copy.etag == object.e_tag)
-                && self.held.contains(&copy.key.as_str().into())
-                && !self.doubted.contains(&copy.key.as_str().into())
-            {
-                copies.insert(name, copy.clone());
-                continue;
-            }
-            let key = format!("{LOOSE}/{:016x}", self.environment.random());
-            if self.copier.copy_listed(&object.location, &key.as_str().into()).await? {
-                copies.insert(name, LooseObject { etag: object.e_tag, key });
-            }
+        let (none, objects) = (BTreeMap::new(), loose_objects(&self.index, &Area::of(snapshot)).await?);
+        let known = last.map_or(&none, |last| &last.loose_objects);
+        let Self { copier, environment, held, doubted, .. } = &*self;
+        let mut copies = LooseCopier { copier, environment, known, held, doubted }.copy_all(objects).await?;
+        for key in copies.values().map(|copy| Path::from(copy.key.as_str())) {
+            self.doubted.remove(&key);
+            self.held.insert(key);
         }
-        for (name, copy) in last.into_iter().flat_map(|it| &it.loose_objects) {
+        for (name, copy) in known {
             // The index has lost it, so this is the only copy.
             if is_lasting(name) && !copies.contains_key(name) && self.held.contains(&copy.key.as_str().into())
             {
@@ -456,7 +466,14 @@ impl Session {
 
     async fn save_progress(&mut self) -> Result<(), Error> {
         self.manifest.unfinished = Some(self.alerts.clone());
-        self.manifest.save(&self.target, &self.environment).await
+        self.save_manifest().await
+    }
+
+    async fn save_manifest(&mut self) -> Result<(), Error> {
+        descent::note(&self.catalog, &self.manifest, &self.stored_images).await?;
+        self.manifest.save(&self.target, &self.environment).await?;
+        self.stored_images = self.manifest.last_images();
+        Ok(())
     }
 
     /// Only for status, so the backup stands if this fails.
@@ -472,12 +489,8 @@ impl Session {
 
 /// `None` unless the backups there are of this catalog's own past.
 fn alerts_copied(manifest: &Manifest, ledger: &Ledger) -> Option<Alerts> {
-    let (now, restored) = (Image::of(ledger), Restored::of(ledger.snapshot()));
-    // What is older than a trial is its original's, which would be refused its own place.
-    let trial_since = ledger.snapshot().register(Snapshot::TRIAL).map(|it| it.version);
-    let restored = restored.filter(|_| trial_since.is_none());
-    let is_own_past = |image: &Image| now.descends_from(image) && trial_since <= Some(image.seq());
-    if let Some(own) = manifest.unfinished.as_ref().filter(|it| is_own_past(&it.catalog)) {
+    let (now, past) = (Image::of(ledger), Past { ledger, place: manifest.place });
+    if let Some(own) = manifest.unfinished.as_ref().filter(|it| past.has(&it.catalog)) {
         return Some(own.clone());
     }
     let Some(last) = manifest.backups.last() else {
@@ -487,9 +500,12 @@ fn alerts_copied(manifest: &Manifest, ledger: &Ledger) -> Option<Alerts> {
             catalog: now,
         });
     };
-    let is_own = is_own_past(&last.catalog) || restored.is_some_and(|it| it.image == last.catalog.id());
     let missing = last.missing.iter().filter(|key| key.starts_with(ObjectKind::Alerts.folder()));
-    is_own.then(|| Alerts { through: last.alerts_through, missing: missing.cloned().collect(), catalog: now })
+    past.has_backup(last).then(|| Alerts {
+        through: last.alerts_through,
+        missing: missing.cloned().collect(),
+        catalog: now,
+    })
 }
 
 fn check_count(missing: &BTreeSet<String>) -> Result<(), Error> {

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use spoor_backup::{
-    Error, Filling, LastBackup, Options, Plan, Report, Restore, Restoring, Segments, Session,
+    Error, Filling, LastBackup, Options, Plan, Report, Restore, Restoring, Segments, Session, Spared,
 };
 use spoor_catalog::{
     Amend, Catalog, Command, Config, ExpiredBatch, FileFacts, FileOutcome, Member, PublishedFile,
@@ -83,7 +83,7 @@ impl Bucket {
     async fn restore_to(&self, index: &Self, number: Option<u64>) -> Result<Restore, Error> {
         Restore::open(
             ("s3://backup".into(), self.store()),
-            index.store(),
+            ("s3://restored".into(), index.store()),
             number,
             spoor_catalog::latest_format(),
         )
@@ -309,7 +309,7 @@ async fn all_comes_back_that_is_not_derived_though_no_code_knows_what_it_is() {
     let (plain, with_copies) = (index.publish(0..5, false).await, index.publish(5..6, true).await);
     let list = index.replace_blob("a later feature/list").await;
     index.replace_blob("router/1").await;
-    let others = ["audit/2026/03/01/10/a.jsonl", "cluster/authority.json", "later/a/b", "top"];
+    let others = ["audit/2026/03/01/10/a.jsonl", "cluster/authority.json", "cluster/later", "traces/1"];
     for key in others {
         index.bucket.put(key).await;
     }
@@ -414,7 +414,7 @@ async fn a_corrupt_segment_is_copied_and_named_until_it_is_mended_though_backups
 async fn a_backup_that_is_cut_short_at_any_moment_leaves_a_whole_one_while_objects_are_deleted_under_it() {
     let (index, backup) = (Index::new(restless()).await, Bucket::new());
     let mut with_copies = index.publish(0..1, true).await;
-    let options = Options { keep: Some(1), segments: Some(Segments::Copies) };
+    let options = Options { keep: Some(1), segments: Some(Segments::Copies), ..Options::default() };
     let churn = async {
         for number in 1.. {
             let new = index.publish(number..number + 1, false).await;
@@ -583,6 +583,22 @@ async fn a_restore_where_only_the_head_was_lost_keeps_the_segments_and_spares_th
     let meta = AlertBatchMeta { object, ..batch.meta };
     restored.commit(Command::ReviseAlertBatch { position: batch.position, replaces, meta }).await;
     assert_eq!(restored.catalog.ledger().orphans(ObjectKind::Alerts, &[replaces]).await.unwrap(), [replaces]);
+
+    // Nor is one that has expired.
+    let expired = restored.catalog.ledger().alert_batches(1).try_next().await.unwrap().unwrap().meta.object;
+    restored.expire(2).await;
+    restored.commit(Command::NoteAlertTraces(vec![(expired, "somewhere".into())])).await;
+    let orphans = restored.catalog.ledger().orphans(ObjectKind::Alerts, &[expired, successor]).await;
+    assert_eq!(orphans.unwrap(), [expired]);
+
+    // Elsewhere there is nothing to spare.
+    restored.back_up(&backup).await;
+    let elsewhere = backup.restore().await;
+    elsewhere.commit(Command::FenceUploads { born_before: u64::MAX }).await;
+    assert_eq!(
+        elsewhere.catalog.ledger().orphans(ObjectKind::Segment, &[successor]).await.unwrap(),
+        [successor]
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -860,7 +876,7 @@ async fn a_restore_names_every_lost_segment_that_its_own_backup_took() {
         let (index, backup) = (Index::new(restless()).await, Bucket::new());
         let keys = index.publish_blocks("in place", &[false]).await;
         for segments in settings.map(Some) {
-            index.try_back_up(&backup, Options { segments, keep: None }).await.unwrap();
+            index.try_back_up(&backup, Options { segments, ..Options::default() }).await.unwrap();
         }
         for key in &keys {
             backup.delete(key).await;
@@ -906,7 +922,7 @@ async fn a_backup_of_all_segments_names_those_that_await_their_rebuild() {
     index.back_up(&backup).await;
     let restored = backup.restore().await;
     assert_eq!(restored.back_up(&Bucket::new()).await.missing, [].into());
-    let all = Options { segments: Some(Segments::All), keep: None };
+    let all = Options { segments: Some(Segments::All), ..Options::default() };
     assert_eq!(restored.try_back_up(&Bucket::new(), all).await.unwrap().missing, [lost].into());
 }
 
@@ -926,8 +942,8 @@ async fn a_lost_trace_is_named_and_costs_only_itself() {
     }
     assert!(backup.restore().await.bucket.keys("").await.is_superset(&lasting));
 
-    for key in backup.keys("other").await {
-        backup.delete(&key).await;
+    for key in &lasting {
+        backup.delete(key).await;
     }
     assert_eq!(backup.begin_restore().await.1.finish().await.unwrap(), lasting);
 }
@@ -946,19 +962,22 @@ async fn a_copy_that_has_become_a_trial_backs_up_only_to_a_place_of_its_own() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn at_the_root_of_a_bucket_only_the_indexs_own_folders_are_backed_up() {
-    let (bucket, backup) = (Bucket::new(), Bucket::new());
-    let index = Index::start(bucket.clone(), bucket.store(), restless()).await;
-    let (name, url, settings) = ("_audit".into(), "s3://shared/audit".into(), Default::default());
-    index.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await;
-    let own = BTreeSet::from(["cluster/authority.json", "rule-texts/1", "traces/1"].map(String::from));
-    for key in own.iter().map(String::as_str).chain(["former-logs/a.log", "b.log"]) {
-        bucket.put(key).await;
+async fn only_the_indexs_own_folders_are_backed_up() {
+    for url in ["s3://shared/audit", "s3://shared/prefix/audit", "/var/spoor/audit"] {
+        let (bucket, backup) = (Bucket::new(), Bucket::new());
+        let index = Index::start(bucket.clone(), bucket.store(), restless()).await;
+        let (name, url, settings) = ("_audit".into(), url.into(), Default::default());
+        index.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await;
+        let own = BTreeSet::from(["cluster/authority.json", "rule-texts/1", "traces/1"].map(String::from));
+        for key in own.iter().map(String::as_str).chain(["former-logs/a.log", "b.log", "cluster/logs/c.log"])
+        {
+            bucket.put(key).await;
+        }
+        assert!(index.back_up(&backup).await.missing.is_empty());
+        let mut keys = backup.restore().await.bucket.keys("").await;
+        keys.retain(|key| !key.starts_with("catalog/"));
+        assert_eq!(keys, own);
     }
-    index.back_up(&backup).await;
-    let mut keys = backup.restore().await.bucket.keys("").await;
-    keys.retain(|key| !key.starts_with("catalog/"));
-    assert_eq!(keys, own);
 }
 
 #[tokio::test(start_paused = true)]
@@ -970,4 +989,169 @@ async fn the_way_to_a_backup_does_not_stay_in_the_restored_catalog() {
     plan.begin(&Environment::system()).await.unwrap().finish().await.unwrap();
     let restored = Index::start(bucket.clone(), bucket.store(), restless()).await;
     assert_eq!(spoor_backup::Restored::of(&restored.catalog.latest()).unwrap().access.external_id, None);
+}
+
+impl Index {
+    async fn restart(&mut self, config: Config) {
+        self.catalog.abort();
+        sleep(Duration::from_secs(5)).await;
+        *self = Self::start(self.bucket.clone(), self.bucket.store(), config).await;
+        let name = format!("restart {}", environment().random());
+        self.commit(Command::Transact {
+            registers: vec![RegisterUpdate::set(name, None, "")],
+            alerts: Vec::new(),
+        })
+        .await;
+    }
+
+    async fn expire(&self, position: u64) {
+        let register = RegisterUpdate::set(format!("expiry{position}"), None, "");
+        let batches = vec![ExpiredBatch { position, keep_object: false }];
+        self.commit(Command::ExpireAlerts { register, batches }).await;
+    }
+}
+
+impl Bucket {
+    async fn copy(&self) -> Self {
+        let copy = Self::new();
+        for key in self.keys("").await {
+            copy.direct.put(&key.as_str().into(), self.get(&key).await.into()).await.unwrap();
+        }
+        copy
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backups_go_on_after_any_number_of_leaders_but_not_from_another_history() {
+    let (mut index, [whole, cut, old]) =
+        (Index::new(Config::default()).await, [(); 3].map(|()| Bucket::new()));
+    index.publish(0..1, true).await;
+    index.back_up(&whole).await;
+    let bucket = index.bucket.copy().await;
+    index.back_up(&whole).await;
+    let until_begun = async {
+        while cut.keys("").await.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::select! { _ = index.back_up(&cut) => panic!("it was not cut short"), () = until_begun => {} }
+    // As 0.5.0 has left it.
+    index.back_up(&old).await;
+    let mut manifest: serde_json::Value =
+        serde_json::from_slice(&old.get("spoor-backup.json").await).unwrap();
+    manifest.as_object_mut().unwrap().remove("place");
+    old.direct.put(&"spoor-backup.json".into(), manifest.to_string().into()).await.unwrap();
+
+    let mut rolled_back = Index::start(bucket.clone(), bucket.store(), Config::default()).await;
+    for _ in 0..40 {
+        index.restart(Config::default()).await;
+        rolled_back.restart(Config::default()).await;
+    }
+    for (place, number) in [(&old, 2), (&whole, 3), (&cut, 1)] {
+        assert!(matches!(rolled_back.try_back_up(place, Options::default()).await, Err(Error::Refused(_))));
+        assert_eq!(index.back_up(place).await.number, number);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn later_backups_spare_what_an_interrupted_restore_reads_until_it_ends_or_is_abandoned() {
+    struct LongAgo;
+
+    impl spoor_model::Clock for LongAgo {
+        fn now(&self) -> Timestamp {
+            Timestamp(0)
+        }
+    }
+
+    for is_abandoned in [false, true] {
+        let (index, backup, bucket) = (Index::new(restless()).await, Bucket::new(), Bucket::new());
+        let first = index.publish(0..1, true).await;
+        index.back_up(&backup).await;
+        let (plan, late) = (backup.plan(&bucket).await, backup.plan(&Bucket::new()).await);
+        let began = if is_abandoned { Environment::seeded(1, Arc::new(LongAgo)) } else { environment() };
+        assert!(plan.hold(&began).await.unwrap().is_none());
+        drop(plan.begin(&environment()).await.unwrap());
+        let merged = index.merge(vec![first]).await;
+        index.expire(1).await;
+        for number in 2..5 {
+            let spared = index.back_up(&backup).await.spared;
+            assert_eq!(
+                matches!(spared[..], [Spared::Restore { number: 1, .. }]),
+                !is_abandoned && number > 2
+            );
+        }
+        if !is_abandoned {
+            let Ok(Restore::Begun(filling, _)) = backup.restore_to(&bucket, None).await else {
+                panic!("it cannot go on")
+            };
+            assert_eq!(filling.finish().await.unwrap(), [].into());
+            Index::start(bucket.clone(), bucket.store(), Config::default()).await.assert_whole().await;
+            assert_eq!(index.back_up(&backup).await.spared, []);
+        }
+        assert!(matches!(late.hold(&environment()).await, Err(Error::Refused(_))));
+        assert_eq!(backup.keys("segments").await, [merged.key(ObjectKind::Segment)].into());
+        assert_eq!(&backup.keys("alerts").await | &backup.keys("holds").await, [].into());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_way_back_from_an_upgrade_stays_until_it_is_dropped_and_keeps_only_its_own_alerts() {
+    let format = spoor_catalog::latest_format() - 1;
+    let (mut index, backup) =
+        (Index::new(Config { latest_format: format, ..restless() }).await, Bucket::new());
+    index.publish(0..1, false).await;
+    for _ in 0..2 {
+        index.back_up(&backup).await;
+    }
+    let old_alerts = backup.keys("alerts").await;
+    index.restart(restless()).await;
+    while index.catalog.format() == format {
+        sleep(Duration::from_secs(1)).await;
+    }
+    let batch = index.catalog.ledger().alert_batches(0).try_next().await.unwrap().unwrap();
+    let meta = AlertBatchMeta { object: index.upload(ObjectKind::Alerts).await, ..batch.meta };
+    index.commit(Command::ReviseAlertBatch { position: 1, replaces: batch.meta.object, meta }).await;
+    let object = index.upload(ObjectKind::Alerts).await;
+    let alerts = vec![AlertBatchMeta { object, alerts: 1, summary: vec![1] }];
+    index.commit(Command::Transact { registers: Vec::new(), alerts }).await;
+    index.back_up(&backup).await;
+    index.expire(1).await;
+    index.expire(2).await;
+    for _ in 0..3 {
+        assert_eq!(index.back_up(&backup).await.spared, [Spared::Upgrade { number: 2, format }]);
+    }
+    let kept = backup.keys("alerts").await;
+    assert!(kept.is_superset(&old_alerts) && !kept.contains(&object.key(ObjectKind::Alerts)));
+    let [from, to] = [backup.store(), Bucket::new().store()].map(|store| (String::new(), store));
+    let Ok(Restore::New(plan)) = Restore::open(from, to, Some(2), format).await else {
+        panic!("no way back")
+    };
+    assert_eq!(plan.begin(&environment()).await.unwrap().finish().await.unwrap(), [].into());
+
+    let options = Options { drop_old_formats: true, ..Options::default() };
+    assert_eq!(index.try_back_up(&backup, options).await.unwrap().spared, []);
+    assert_eq!(backup.keys("alerts").await, [].into());
+}
+
+#[tokio::test(start_paused = true)]
+async fn traces_are_copied_many_at_once_and_nodes_start_before_they_are_restored() {
+    let (index, backup, bucket) = (Index::new(Config::default()).await, Bucket::new(), Bucket::new());
+    for number in 0..2_000 {
+        index.bucket.put(&format!("traces/{number}")).await;
+    }
+    let began = Instant::now();
+    index.back_up(&backup).await;
+    assert!(began.elapsed() < Duration::from_secs(60), "{:?}", began.elapsed());
+    // Written again, the one as it was and the other damaged.
+    index.bucket.put("traces/1").await;
+    index.bucket.direct.put(&"traces/2".into(), "damaged".into()).await.unwrap();
+    assert!(index.back_up(&backup).await.copied.objects < 5);
+    assert_eq!((backup.keys("other").await.len(), backup.get("traces/2").await), (1, b"traces/2".into()));
+
+    let filling = backup.plan(&bucket).await.begin(&environment()).await.unwrap();
+    assert_eq!(bucket.keys("traces").await, ["traces/2".into()].into());
+    let (store, _) = Restoring::follow(bucket.store(), |_, _| Ok(backup.store())).await.unwrap();
+    assert_eq!(spoor_store::Reader::from(store).whole(&"traces/7".into()).await.unwrap(), "traces/7");
+    assert_eq!(filling.finish().await.unwrap(), [].into());
+    assert_eq!(bucket.keys("traces").await, index.bucket.keys("traces").await);
 }

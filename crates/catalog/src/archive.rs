@@ -1,4 +1,4 @@
-//! The whole catalog as one stream: a snapshot, the ledger's rows in key order, the registers' blobs, and an end mark.
+//! The whole catalog as one stream: its format, a snapshot, the ledger's rows in key order, the registers' blobs, and an end mark.
 
 use std::io;
 
@@ -45,16 +45,15 @@ pub async fn export(store: Store, output: impl AsyncWrite + Unpin) -> Result<Seq
     let config = Config::default();
     let replica =
         Replica::load(Bucket::new(store, config.read_timeout), config.ledger_cache_bytes, None).await?;
-    if replica.view().head.is_of_earlier_release() {
+    let format = replica.view().head.format;
+    if format < replica.bucket.latest_format {
         return Err(CatalogError::OfEarlierRelease);
     }
     let ledger = Ledger::new(replica.clone(), replica.view());
     let mut frames = framing().new_write(output);
-    let mut write = async |frame: Frame| {
-        let failed =
-            |error: io::Error| CatalogError::Unavailable(format!("cannot write the export: {error}"));
-        frames.send(codec::seal(&frame)).await.map_err(failed)
-    };
+    let failed = |error: io::Error| CatalogError::Unavailable(format!("cannot write the export: {error}"));
+    frames.send(codec::seal_format(format)).await.map_err(failed)?;
+    let mut write = async |frame: Frame| frames.send(codec::seal(&frame)).await.map_err(failed);
     write(Frame::Snapshot(Snapshot::clone(ledger.snapshot()))).await?;
     let (mut blocks, mut rows) = (ledger.exact_rows(), 0);
     while let Some(mut block) = blocks.try_next().await? {
@@ -84,7 +83,14 @@ pub async fn import(
         return Err(CatalogError::AlreadyExists);
     }
     let not_an_export = || codec::corrupt("the input is not a complete export");
-    let mut frames = framing().new_read(input);
+    let mut frames = std::pin::pin!(framing().new_read(input).peekable());
+    // Exports of format 6 and earlier name none.
+    let named = frames.as_mut().peek().await.and_then(|first| codec::format_of(first.as_ref().ok()?));
+    let (format, known) = (named.unwrap_or(bucket.latest_format), bucket.latest_format);
+    if format > known {
+        return Err(CatalogError::OfLaterRelease { format, known });
+    }
+    frames.as_mut().next_if(|_| named.is_some()).await;
     let mut read =
         async || codec::unseal::<Frame>(&frames.next().await.and_then(Result::ok).ok_or_else(not_an_export)?);
     let Frame::Snapshot(mut snapshot) = read().await? else { return Err(not_an_export()) };
@@ -113,7 +119,7 @@ pub async fn import(
     let checkpoint = bucket.put_checkpoint(Name::new(environment, 0), snapshot.into()).await?;
     let (seq, layout) = (checkpoint.seq, Layout { checkpoint: Some(checkpoint), chunks: Vec::new(), runs });
     match bucket
-        .create_head(&Head { seq, tail_after: seq, layout, ..Head::first(environment, bucket.latest_format) })
+        .create_head(&Head { seq, tail_after: seq, layout, ..Head::first(environment, format) })
         .await?
     {
         Swap::Won(_) => Ok(Imported { seq, missing }),

@@ -33,14 +33,18 @@ pub fn decode_grown<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, CatalogError
 }
 
 pub fn seal(value: &impl Serialize) -> Bytes {
-    seal_after(&[], value)
+    seal_after(VERSION, &[], value)
 }
 
 /// The label can be read from the object's first bytes, and so has a checksum of its own. [`unseal`] passes over it.
 pub fn seal_labelled(label: &impl Serialize, value: &impl Serialize) -> Bytes {
     let label = encode(label);
     let (length, checksum) = (label.len() as u32 + 4, crc32fast::hash(&label));
-    seal_after(&[&SKIPPED_FRAME[..], &length.to_le_bytes(), &checksum.to_le_bytes(), &label].concat(), value)
+    seal_after(
+        VERSION,
+        &[&SKIPPED_FRAME[..], &length.to_le_bytes(), &checksum.to_le_bytes(), &label].concat(),
+        value,
+    )
 }
 
 /// `None` if these first bytes of an object hold no sound one.
@@ -50,12 +54,26 @@ pub fn label_of<T: DeserializeOwned>(start: &[u8]) -> Option<T> {
     decode(label).ok().filter(|_| crc32fast::hash(label) == u32::from_le_bytes(*checksum))
 }
 
-fn seal_after(frame: &[u8], value: &impl Serialize) -> Bytes {
+/// An envelope with nothing in it, whose version is a [format](crate::format). Programs that know of no such thing take it
+/// for the work of a later release, and not for damage.
+pub fn seal_format(format: u16) -> Bytes {
+    seal_after(format.try_into().expect("no format comes near 256"), &[], &())
+}
+
+/// `None` for any other envelope.
+pub fn format_of(sealed: &[u8]) -> Option<u16> {
+    match unpack(sealed) {
+        Err(CatalogError::OfLaterRelease { format, .. }) => Some(format),
+        _ => None,
+    }
+}
+
+fn seal_after(version: u8, frame: &[u8], value: &impl Serialize) -> Bytes {
     let plain = encode(value);
     let length = u32::try_from(plain.len()).expect("no catalog object comes near 4 GiB").to_le_bytes();
     let packed = zstd::bulk::compress(&plain, ZSTD_LEVEL).expect("zstd compresses any input");
-    let checksum = checksum(VERSION, &[&length, frame, &packed]).to_le_bytes();
-    [&MAGIC[..], &[VERSION], &checksum, &length, frame, &packed].concat().into()
+    let checksum = checksum(version, &[&length, frame, &packed]).to_le_bytes();
+    [&MAGIC[..], &[version], &checksum, &length, frame, &packed].concat().into()
 }
 
 /// From format 3 on it covers the version, which one flipped bit would otherwise turn into an earlier one.

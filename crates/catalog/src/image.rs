@@ -48,6 +48,15 @@ impl Image {
         self.0.seq
     }
 
+    pub fn format(&self) -> u16 {
+        self.0.format
+    }
+
+    /// Of any history of it.
+    pub fn is_of_same_catalog(&self, other: &Self) -> bool {
+        self.0.identity == other.0.identity
+    }
+
     /// Whether that is this version, or one that led to it.
     pub fn descends_from(&self, earlier: &Self) -> bool {
         self.0.descends_from(&earlier.0) && self.seq() >= earlier.seq()
@@ -174,6 +183,7 @@ impl Revival {
         missing: &BTreeSet<String>,
     ) -> Result<Self, CatalogError> {
         let (index, mut snapshot) = (bucket(index), Snapshot::clone(ledger.snapshot()));
+        snapshot.spare_no_orphans();
         for kind in [ObjectKind::Segment, ObjectKind::Blob] {
             let (stored, named) = (index.stored(kind).await?, ledger.snapshot().live_objects(kind));
             // What was written after the image may hold the only copy of some lines.

@@ -297,12 +297,6 @@ impl Ledger {
         let snapshot = self.snapshot();
         let mut orphans = candidates.to_vec();
         orphans.retain(|object| object.born < snapshot.upload_fence());
-        // A restore spares what it does not know. A batch that was rewritten is known, and may hold erased lines.
-        let mut rewritten = BTreeSet::new();
-        if kind == ObjectKind::Alerts && orphans.iter().any(|object| snapshot.spares(*object)) {
-            rewritten.extend(self.batches_rewritten_after(0).await?.into_iter().map(|it| it.old));
-        }
-        orphans.retain(|object| !snapshot.spares(*object) || rewritten.contains(object));
         let mut named: BTreeSet<ObjectId> = match kind {
             ObjectKind::Segment | ObjectKind::Blob => snapshot.live_objects(kind),
             ObjectKind::Alerts => {
@@ -321,7 +315,28 @@ impl Ledger {
             snapshot.retired().filter(|retired| retired.kind == kind).flat_map(|retired| &retired.objects),
         );
         orphans.retain(|object| !named.contains(object));
+        let mut spared =
+            BTreeSet::from_iter(orphans.iter().copied().filter(|object| snapshot.spares(*object)));
+        if kind == ObjectKind::Alerts && !spared.is_empty() {
+            spared = self.never_recorded(spared).await?;
+        }
+        orphans.retain(|object| !spared.contains(object));
         Ok(orphans)
+    }
+
+    /// A restore spares only what it does not know. A batch that was rewritten or has expired is known, and may hold erased lines.
+    async fn never_recorded(
+        &self,
+        mut batches: BTreeSet<ObjectId>,
+    ) -> Result<BTreeSet<ObjectId>, CatalogError> {
+        self.batches_rewritten_after(0).await?.iter().for_each(|it| _ = batches.remove(&it.old));
+        let traces =
+            self.get_all(batches.iter().map(|it| Table::AlertTraces.object_key(*it)).collect()).await?;
+        Ok(batches
+            .into_iter()
+            .zip(traces)
+            .filter_map(|(batch, row)| row.1.is_none().then_some(batch))
+            .collect())
     }
 
     /// In the order of `keys`.

@@ -151,10 +151,6 @@ impl Head {
         self.tail.extend(Group::of(&commits));
     }
 
-    pub fn is_of_earlier_release(&self) -> bool {
-        self.terms.is_empty()
-    }
-
     pub fn mark(&self) -> Mark {
         Mark { identity: self.identity, write: self.write, term: self.terms.last().copied() }
     }

@@ -52,6 +52,10 @@ impl Snapshot {
         }
     }
 
+    pub(crate) fn spare_no_orphans(&mut self) {
+        self.drop_register(SPARED);
+    }
+
     pub(crate) fn set_register(&mut self, name: &str, value: Bytes) {
         self.put_register(name.into(), Register { version: self.seq, value, blobs: Vec::new() });
     }

@@ -1,7 +1,7 @@
 //! Exports that are older than the index's other objects, or than the program.
 
 use object_store::ObjectStoreExt;
-use spoor_catalog::{Command, RegisterChange, RegisterUpdate, export, import};
+use spoor_catalog::{CatalogError, Command, RegisterChange, RegisterUpdate, export, import};
 use spoor_model::{Environment, ObjectId, ObjectKind};
 use spoor_store::Path;
 
@@ -57,4 +57,32 @@ async fn no_export_passes_for_a_backup_that_the_index_s_own_release_could_open()
     assert!(refusal.contains("earlier release"), "{refusal}");
     cluster.start("upgraded").await.commit(add_source("new")).await.unwrap();
     export(cluster.bucket.clone(), Vec::new()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_index_of_the_last_release_is_not_exported_either() {
+    let mut cluster = Cluster::new();
+    cluster.config.latest_format -= 1;
+    cluster.start("old").await.commit(add_source("a")).await.unwrap();
+    let refusal = export(cluster.bucket.clone(), Vec::new()).await;
+    assert!(matches!(refusal, Err(CatalogError::OfEarlierRelease)), "{refusal:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_of_a_later_format_is_refused_and_one_that_names_none_is_imported() {
+    let (cluster, mut exported) = (Cluster::new(), Vec::new());
+    cluster.start("node").await.commit(add_source("a")).await.unwrap();
+    export(cluster.bucket.clone(), &mut exported).await.unwrap();
+    // The first frame's length and magic, and then its version and the checksum of that and the rest.
+    let (end, known) = (4 + usize::from(exported[3]), spoor_catalog::latest_format());
+    assert_eq!(u16::from(exported[7]), known);
+    exported[7] += 1;
+    let checksum = crc32fast::hash(&[&exported[7..8], &exported[12..end]].concat());
+    exported[8..12].copy_from_slice(&checksum.to_le_bytes());
+
+    let (other, environment) = (Cluster::new(), Environment::system());
+    let refusal = import(other.bucket.clone(), &environment, &exported[..]).await;
+    assert!(matches!(refusal, Err(CatalogError::OfLaterRelease { format, .. }) if format == known + 1));
+    import(other.bucket.clone(), &environment, &exported[end..]).await.unwrap();
+    assert_eq!(other.start("node").await.latest().sources().count(), 1);
 }

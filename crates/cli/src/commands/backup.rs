@@ -21,6 +21,9 @@ pub struct Args {
     /// be read again. It stays as last given
     #[arg(long, value_parser = ["copies", "all"])]
     segments: Option<String>,
+    /// Delete the backups that are kept only as the way back from an upgrade
+    #[arg(long)]
+    drop_old_formats: bool,
     #[command(flatten)]
     access: BackupAccess,
     #[arg(long)]
@@ -59,10 +62,16 @@ impl BackupAccess {
     }
 }
 
-pub async fn run(Args { url, keep, segments, access, json }: Args, client: Client) -> Result<ExitCode> {
+pub async fn run(
+    Args { url, keep, segments, drop_old_formats, access, json }: Args,
+    client: Client,
+) -> Result<ExitCode> {
     let url = Location::of_index(&url)?.to_string();
     let mut request = json!({ "url": url, "keep": keep, "segments": segments });
-    // An older node refuses the key.
+    // An older node refuses these keys.
+    if drop_old_formats {
+        request["drop_old_formats"] = true.into();
+    }
     if let Some(access) = Some(access.to_access()).filter(|it| !it.is_default()) {
         request["access"] = json!(access);
     }
@@ -73,6 +82,7 @@ pub async fn run(Args { url, keep, segments, access, json }: Args, client: Clien
         let (number, time) = (&summary["number"], cell(&summary["taken_at"]));
         say(&format!("Backup {number} in {url} holds the index as of {time}. Copied {}.", copied(&summary)))?;
     }
+    summary["spared"].as_array().into_iter().flatten().for_each(|backup| note(&why_spared(backup)));
     if let Some(cause) = summary["cleanup_error"].as_str() {
         note(&format!("What only older backups needed is still there: {cause}"));
     }
@@ -85,6 +95,18 @@ pub async fn run(Args { url, keep, segments, access, json }: Args, client: Clien
     );
     missing.iter().for_each(|key| note(&cell(key)));
     Ok(ExitCode::from(EXIT_PARTIAL))
+}
+
+fn why_spared(backup: &Value) -> String {
+    let [number, format, index, until] = ["number", "format", "index", "until"].map(|key| cell(&backup[key]));
+    if backup["reason"] == "upgrade" {
+        format!(
+            "Backup {number} is kept as the way back to format {format}, with any lines that were erased since. \
+             Give `--drop-old-formats` once you no longer need it."
+        )
+    } else {
+        format!("Backup {number} is kept for the unfinished restore to {index}, until that ends or {until}.")
+    }
 }
 
 /// Shows progress, and gives the summary.

@@ -79,7 +79,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     ensure!(is_apart, "the index must lie apart from its backup");
     let source = (backup.to_string(), cloud.open(&backup.to_string(), &access)?);
     let (index_url, store) = spoor_node::open_index(&args.index)?;
-    let filling = match Restore::open(source, store, args.number, spoor_catalog::latest_format()).await? {
+    let (target, environment) = ((index_url.clone(), store), Environment::system());
+    let filling = match Restore::open(source, target, args.number, spoor_catalog::latest_format()).await? {
         Restore::New(mut plan) => {
             plan.restored.access = access;
             let revoked = revoke(&mut plan, &args)?;
@@ -101,6 +102,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                  replaces the original, or `--trial` if it is to leave those alone"
             );
             ensure!(args.yes || !std::io::stdin().is_terminal() || is_confirmed()?, "nothing was restored");
+            warn_unless_held(plan.hold(&environment).await?);
             spoor_node::begin_restore(*plan, &revoked, &revoked_groups).await?
         }
         Restore::Begun(filling, catalog) => {
@@ -109,11 +111,20 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             if args.dry_run {
                 return Ok(ExitCode::SUCCESS);
             }
+            warn_unless_held(filling.hold(&environment).await);
             *filling
         }
     };
     say(&format!("Nodes may now start on {index}. They read from the backup until this command ends."))?;
     finish(filling.checking(spoor_node::CHECKS)).await
+}
+
+fn warn_unless_held(failure: Option<spoor_backup::Error>) {
+    if let Some(error) = failure {
+        note(&format!(
+            "Later backups may delete this one, so make none there until the restore has ended: {error}"
+        ));
+    }
 }
 
 /// Nodes may be running on the catalog, so only they can change it.

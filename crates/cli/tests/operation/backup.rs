@@ -213,6 +213,14 @@ async fn follow_the_guide(mut site: Site) {
     assert!(site.try_as(&analyst, step("back up")).await.unwrap_err().contains("admin role"));
     assert!(site.run(step("back up")).await.starts_with("Backup 2 "));
     assert!(site.run("status").await.contains("The last whole backup"));
+    let index = match site.directories {
+        true => spoor_store::open(&site.path("index-bucket")).unwrap(),
+        false => site.bucket("index-bucket"),
+    };
+    for folder in index.list_with_delimiter(Some(&"spoor".into())).await.unwrap().common_prefixes {
+        let known = ["alerts", "audit", "blobs", "catalog", "cluster", "rule-texts", "segments", "traces"];
+        assert!(known.contains(&folder.filename().unwrap()), "backups do not take {folder}");
+    }
 
     // The backup knows nothing of these.
     site.land("app/b.json", event(5, "sudo")).await;
@@ -596,7 +604,7 @@ async fn searches_read_from_the_backup_what_a_restore_has_yet_to_copy() {
     let backup = ("s3://backup-bucket".to_owned(), site.bucket("backup-bucket"));
     let restore = spoor_backup::Restore::open(
         backup,
-        site.bucket("other-bucket"),
+        ("s3://other-bucket".into(), site.bucket("other-bucket")),
         None,
         spoor_catalog::latest_format(),
     );
@@ -763,7 +771,7 @@ async fn a_resumed_restore_is_refused_if_it_keeps_fewer_tokens_than_it_began_wit
     let backup = ("s3://backup-bucket".to_owned(), site.bucket("backup-bucket"));
     let restore = spoor_backup::Restore::open(
         backup,
-        site.bucket("other-bucket"),
+        ("s3://other-bucket".into(), site.bucket("other-bucket")),
         None,
         spoor_catalog::latest_format(),
     );

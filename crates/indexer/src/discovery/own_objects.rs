@@ -20,7 +20,8 @@ static OWN_KEY: LazyLock<Regex> = LazyLock::new(|| {
         | (?:segments|alerts|blobs) / [0-9a-f]{2} / [0-9a-f]{16}-[0-9]+
         | catalog / (?: head | probe | restoring | objects/[0-9a-f]{16}-[0-9]+\.[0-9]+ )
         | cluster / (?: authority\.(?:json|pem) | probe | clock )
-        | other / [0-9a-f]{16}
+        | (?:traces|rule-texts) / [0-9a-f]{16}-[0-9]+
+        | (?:other|holds) / [0-9a-f]{16}
         | revoked / [0-9a-f]{64}
         | spoor-backup\.json
     ) $";

@@ -32,6 +32,8 @@ pub(super) struct Request {
     keep: Option<usize>,
     segments: Option<Segments>,
     #[serde(default)]
+    drop_old_formats: bool,
+    #[serde(default)]
     access: Access,
 }
 
@@ -60,7 +62,10 @@ pub(super) async fn create(State(node): Shared, caller: Caller, Input(request): 
     let (url, session) = vet(&node, &caller, ACTION, json!({}), open(&node, &caller, &request)).await?;
     // Whoever reads the index must not learn from it how to assume the role.
     let shown = Access { external_id: None, ..request.access.clone() };
-    let details = json!({ "url": url, "keep": request.keep, "segments": request.segments, "access": shown });
+    let details = json!({
+        "url": url, "keep": request.keep, "segments": request.segments,
+        "drop_old_formats": request.drop_old_formats, "access": shown,
+    });
     let (counter, (recorded, is_recorded)) = (session.counter(), oneshot::channel());
     // Like any change, it goes on if its client leaves.
     let backup = tokio::spawn(async move {
@@ -97,7 +102,7 @@ pub(super) async fn take_over(State(node): Shared, caller: Caller) -> Reply<axum
 async fn open(
     node: &Node,
     caller: &Caller,
-    &Request { ref url, keep, segments, ref access }: &Request,
+    &Request { ref url, keep, segments, drop_old_formats, ref access }: &Request,
 ) -> Reply<(String, Session)> {
     if node.restoring.is_under_way() {
         let message = "the index is still being restored; back it up once `spoor restore` has ended";
@@ -121,8 +126,11 @@ async fn open(
         }
     }
     let (url, store) = open_area(url, access).map_err(|error| ApiError::invalid(format!("{error:#}")))?;
-    let (catalog, index, options) =
-        (node.catalog.whole(caller)?.clone(), node.index.clone(), Options { keep, segments });
+    let (catalog, index, options) = (
+        node.catalog.whole(caller)?.clone(),
+        node.index.clone(),
+        Options { keep, segments, drop_old_formats },
+    );
     let session = Session::open(catalog, index, (url.clone(), store), options, node.environment.clone());
     Ok((url, session.await?.checking(crate::restore::CHECKS)))
 }

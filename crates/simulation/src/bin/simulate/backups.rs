@@ -77,7 +77,11 @@ impl Backups {
             _ => {}
         }
         let segments = if world.one_in(4) { Segments::All } else { Segments::Copies };
-        let options = Options { keep: Some(1 + world.below(2) as usize), segments: Some(segments) };
+        let options = Options {
+            keep: Some(1 + world.below(2) as usize),
+            segments: Some(segments),
+            ..Options::default()
+        };
         let (index, target) = (Arc::new(machine.link.hiding(LOG_FOLDERS)), Arc::new(target));
         let session =
             Session::open(node.catalog, index, (URL.into(), target), options, node.environment).await?;
@@ -108,8 +112,14 @@ impl Backups {
 
         let index: Store = Arc::new(Link::new(world.bucket.clone(), Arc::default(), 1).hiding(LOG_FOLDERS));
         let backup: Store = Arc::new(world.backup_link(Arc::default()));
-        let open =
-            |number| Restore::open((URL.into(), backup.clone()), index.clone(), number, world.final_format());
+        let open = |number| {
+            Restore::open(
+                (URL.into(), backup.clone()),
+                ("s3://index".into(), index.clone()),
+                number,
+                world.final_format(),
+            )
+        };
         let restore = async || {
             let mut restore = open(None).await?;
             while let Restore::New(plan) = &restore
