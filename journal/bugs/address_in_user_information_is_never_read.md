@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/access/provider.rs:156 asks for user information only if the groups are missing.
 
-**It stands.** No fix has been tried.
+**Fix.** The user information is also asked for when the token has no verified address. If only the address is wanted from it, a failure there is logged and does not refuse the sign-on. Entra's is on another host, which nodes have not needed to reach.
 
-**Test.** `known_issue_address_in_user_information_is_never_read`, which is expected to fail.
+**Test.** `an_address_is_asked_for_though_the_token_has_the_groups` in `node/src/access/provider.rs`.
+
+**Cost.** One more request in each sign-on without an address, which waits up to 10 s if that host is silent.

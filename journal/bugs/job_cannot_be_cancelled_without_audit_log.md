@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/jobs.rs:59 uses Change::record.
 
-**It stands.** No fix has been tried.
+**Fix.** Removing a job is recorded as an urgent act, like cancelling any other query. The record is stored as soon as it can be.
 
-**Test.** `known_issue_job_cannot_be_cancelled_without_audit_log`, which is expected to fail.
+**Test.** `a_job_is_cancelled_without_the_audit_log` in `cli/tests/operation/audit.rs`.

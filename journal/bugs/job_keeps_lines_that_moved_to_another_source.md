@@ -6,6 +6,8 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/jobs/job.rs:82 watches only sources with has_divided, which catalog/src/state/decide/ownership.rs:50 sets only for pairs with one URL.
 
-**Fix.** A job runs again when a source within or around one that it searched ends its backfill, which is when that has taken the files. Until then its answer may still have lines that have already moved.
+**Fix.** A job runs again when a source within or around one that it searched ends its backfill, which is when that has taken the files. That left the lines in sight while the backfill lasted. So from format 7 on, a commit that takes lines from another source notes that in the source, and a limited caller's job runs again at once.
 
-**Test.** `a_job_gives_up_the_lines_that_pass_to_a_source_within_its_own` in `cli/tests/operation/jobs.rs`.
+**Test.** `a_job_gives_up_the_lines_that_pass_to_a_source_within_its_own` and `a_limited_job_loses_the_lines_that_have_moved_while_others_have_yet_to` in `cli/tests/operation/jobs.rs`.
+
+**Cost.** While files keep moving, a limited caller's job may run again and again.

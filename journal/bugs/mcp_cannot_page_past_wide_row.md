@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/mcp/sized.rs:146 never drops an object's members.
 
-**It stands.** No fix has been tried.
+**Fix.** A first result that does not fit loses the members of its objects too, and says how many. If no halving is enough, a remark on its size stands for it. So every page has a result, and with it a cursor.
 
-**Test.** `known_issue_mcp_cannot_page_past_wide_row`, which is expected to fail.
+**Test.** `a_first_result_is_cut_until_it_fits` in `node/src/api/mcp/sized.rs`.

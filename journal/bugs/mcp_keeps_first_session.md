@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: cli/src/client.rs:59,73 reads the session once.
 
-**It stands.** No fix has been tried.
+**Fix.** The client reads the session's file for each call.
 
-**Test.** `known_issue_mcp_keeps_first_session`, which is expected to fail.
+**Test.** `on_standard_input_no_batches_are_promised_and_a_new_session_is_used_at_once` in `cli/tests/operation/mcp.rs`.

@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/access/caller.rs:99 and person.rs:54 put the shown name into the identity.
 
-**It stands.** No fix has been tried.
+**Fix.** A stored owner is a name that ends in a hash of issuer and subject. `Caller::is` compares only that hash for a person, so what is already stored needs no change.
 
-**Test.** `known_issue_new_address_loses_own_searches`, which is expected to fail.
+**Test.** `searches_follow_their_person_and_not_their_address` in `node/src/saved_searches.rs`.

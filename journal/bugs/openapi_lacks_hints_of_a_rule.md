@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: node/src/api/openapi.json.
 
-**It stands.** No fix has been tried.
+**Fix.** The field is described. A test now makes every call on a real node, but for the five that need a provider or a running query, and refuses any field, type or value of a reply that the description lacks. It sees only the fields that its own sources, rules and lists bring out.
 
-**Test.** `known_issue_openapi_lacks_hints_of_a_rule`, which is expected to fail.
+**Test.** `every_call_answers_as_it_is_described` in `cli/tests/operation/replies.rs`.

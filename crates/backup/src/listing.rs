@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ListResult, ObjectMeta};
-use spoor_catalog::{FileEntry, Snapshot};
+use spoor_catalog::{FileEntry, LASTING_FOLDERS, Snapshot};
+use spoor_model::ObjectId;
 use spoor_store::{Location, Path, ReadError, RefusalKind, Retry, Store, object_key, object_path};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -22,10 +23,8 @@ pub(crate) fn audit_folder_and_key(entry: &FileEntry) -> (Path, Path) {
 
 /// Where a backup keeps the index's [loose objects](loose_objects).
 pub(crate) const LOOSE: &str = "other";
-/// The one loose object that an index never deletes.
+/// The one object of its folder that an index never deletes.
 pub(crate) const AUTHORITY: &str = "cluster/authority.json";
-/// The folders of the others that are never deleted.
-const LASTING: [&str; 2] = ["traces", "rule-texts"];
 const CLUSTER: &str = "cluster";
 pub(crate) const CATALOG: &str = "catalog";
 const PAGE_OBJECTS: usize = 1_000;
@@ -94,13 +93,13 @@ pub(crate) fn fingerprint(ObjectMeta { location, size, e_tag, .. }: &ObjectMeta)
 
 /// And the lasting ones.
 pub(crate) async fn list_replaced(store: &Store) -> Result<Vec<ObjectMeta>, Error> {
-    let folders = Vec::from_iter(REPLACED.into_iter().chain(LASTING).map(Path::from));
+    let folders = Vec::from_iter(REPLACED.into_iter().chain(LASTING_FOLDERS).map(Path::from));
     let listed = futures::future::try_join_all(folders.iter().map(|folder| all_below(store, folder))).await?;
     Ok(listed.concat())
 }
 
 pub(crate) fn is_lasting(key: &str) -> bool {
-    key.split_once('/').is_some_and(|(folder, _)| LASTING.contains(&folder))
+    key.split_once('/').is_some_and(|(folder, _)| LASTING_FOLDERS.contains(&folder))
 }
 
 /// Which of the objects under an index's URL are its [loose](loose_objects) ones. Other folders may hold anything, such as
@@ -121,13 +120,14 @@ impl Area {
     }
 
     pub fn owns(&self, key: &Path) -> bool {
+        let is_never_a_log = key.as_ref() == AUTHORITY || ObjectId::from_key(key.as_ref()).is_some();
         loose_folders().any(|it| key.prefix_matches(&it))
-            && !self.logs.iter().any(|it| key.prefix_matches(it))
+            && (is_never_a_log || !self.logs.iter().any(|it| key.prefix_matches(it)))
     }
 }
 
 fn loose_folders() -> impl Iterator<Item = Path> {
-    LASTING.into_iter().chain([CLUSTER]).map(Path::from)
+    LASTING_FOLDERS.into_iter().chain([CLUSTER]).map(Path::from)
 }
 
 /// All of an index that the catalog does not name and that is no audit record, such as the nodes' sealed key.

@@ -14,7 +14,7 @@ use crate::Error;
 use crate::copier::{Copier, Counter, OBJECTS_AT_ONCE};
 use crate::filling::Filling;
 use crate::holds::Holder;
-use crate::listing::{Area, is_folder, is_lasting, list_replaced, loose_objects};
+use crate::listing::{Area, is_folder, list_replaced, loose_objects};
 use crate::manifest::{Backup, LooseObject, Manifest};
 use crate::records::{LastBackup, Restored, encode};
 use crate::restoring::{MARKER, marker};
@@ -204,13 +204,9 @@ impl Plan {
     /// Makes the catalog, in a time that grows only with the snapshot. Nodes may start once this returns.
     pub async fn begin(mut self, environment: &Environment) -> Result<Filling, Error> {
         self.mark_index().await?;
-        for name in self.copy_renamed().await? {
-            if !is_lasting(&name) {
-                return Err(Error::Refused(format!("the backup is damaged: its copy of {name} is missing")));
-            }
-            self.missing.insert(name.clone());
-            self.filling.missing.insert(name);
-        }
+        let lacking = self.copy_renamed().await?;
+        self.missing.extend(lacking.iter().cloned());
+        self.filling.missing.extend(lacking);
         // Only the marker has the way to the backup, since that goes when the restore ends.
         let restored = Restored { access: Default::default(), ..self.restored.clone() };
         self.revival.set_register(Restored::REGISTER, encode(&restored));

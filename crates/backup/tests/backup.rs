@@ -968,6 +968,13 @@ async fn only_the_indexs_own_folders_are_backed_up() {
         let index = Index::start(bucket.clone(), bucket.store(), restless()).await;
         let (name, url, settings) = ("_audit".into(), url.into(), Default::default());
         index.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await;
+        // As 0.5.0 allowed.
+        let (name, url, settings) = (
+            "a".into(),
+            index.catalog.latest().sources().next().unwrap().source.url.replace("audit", "cluster"),
+            Default::default(),
+        );
+        index.commit(Command::AddSource { name, url, added_at: Timestamp(0), settings }).await;
         let own = BTreeSet::from(["cluster/authority.json", "rule-texts/1", "traces/1"].map(String::from));
         for key in own.iter().map(String::as_str).chain(["former-logs/a.log", "b.log", "cluster/logs/c.log"])
         {
@@ -1154,4 +1161,16 @@ async fn traces_are_copied_many_at_once_and_nodes_start_before_they_are_restored
     assert_eq!(spoor_store::Reader::from(store).whole(&"traces/7".into()).await.unwrap(), "traces/7");
     assert_eq!(filling.finish().await.unwrap(), [].into());
     assert_eq!(bucket.keys("traces").await, index.bucket.keys("traces").await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_copy_of_the_nodes_own_objects_costs_only_itself() {
+    let (index, backup) = (Index::new(restless()).await, Bucket::new());
+    index.publish(0..1, true).await;
+    index.bucket.put("cluster/clock").await;
+    index.back_up(&backup).await;
+    backup.delete(backup.keys("other").await.first().unwrap()).await;
+    let (restored, filling) = backup.begin_restore().await;
+    assert_eq!(filling.finish().await.unwrap(), ["cluster/clock".into()].into());
+    restored.assert_whole().await;
 }

@@ -5,6 +5,7 @@
 //! confirm it with one conditional read of the head, whether or not there is a leader.
 
 mod archive;
+mod area;
 mod catalog;
 mod clock;
 mod cluster;
@@ -22,6 +23,7 @@ mod runs;
 mod state;
 
 pub use archive::{Imported, export, import};
+pub use area::{LASTING_FOLDERS, index_folders};
 pub use catalog::Catalog;
 pub use clock::{ClusterClock, ClusterTime};
 pub use cluster::{DEPUTY_KNOWN_WITHIN, Declined, LinkLooks, Member, Pin, signature_of};

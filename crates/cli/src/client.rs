@@ -57,7 +57,6 @@ impl Connection {
 
     pub fn client(&self) -> Result<Client> {
         let server = self.url()?;
-        let session = || Some(std::fs::read_to_string(self.session_file().ok()?).ok()?.trim().to_owned());
         // A node closes a connection that has been idle for 30 s, and a request that meets that close fails.
         let http = reqwest::Client::builder().pool_idle_timeout(Duration::from_secs(20));
         let mut http = http.connect_timeout(Duration::from_secs(10));
@@ -71,7 +70,12 @@ impl Connection {
         if is_loopback(&server) {
             http = http.no_proxy();
         }
-        Ok(Client { http: http.build()?, server, token: self.token.clone().or_else(session) })
+        Ok(Client {
+            http: http.build()?,
+            server,
+            token: self.token.clone(),
+            session_file: self.session_file().ok(),
+        })
     }
 }
 
@@ -93,6 +97,8 @@ pub struct Client {
     http: reqwest::Client,
     server: Url,
     token: Option<String>,
+    /// It is read for each call, since a command such as `spoor mcp` outlasts a session.
+    session_file: Option<PathBuf>,
 }
 
 pub struct Call(RequestBuilder, Client);
@@ -156,7 +162,8 @@ impl Client {
         let mut url = self.server.clone();
         url.path_segments_mut().expect("checked when connecting").pop_if_empty().extend(path);
         let request = self.http.request(method, url);
-        let request = match &self.token {
+        let session = || Some(std::fs::read_to_string(self.session_file.as_ref()?).ok()?.trim().to_owned());
+        let request = match self.token.clone().or_else(session) {
             Some(token) => request.bearer_auth(token),
             None => request,
         };
@@ -272,7 +279,7 @@ async fn a_feed_from_a_node_that_stands_still_fails() {
     let server = node_url(&listener.local_addr().unwrap().to_string()).unwrap();
     // With no limit on connecting, which simulated time could outrun.
     let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-    let client = Client { http, server, token: None };
+    let client = Client { http, server, token: None, session_file: None };
     tokio::time::pause();
     let feed = client.get(&["alerts"]).list();
     let outcome = tokio::time::timeout(Duration::from_secs(60), feed).await.unwrap();

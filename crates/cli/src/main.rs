@@ -106,7 +106,7 @@ enum Command {
     Completions { shell: clap_complete::Shell },
     /// A search worker, started by a node
     #[command(hide = true)]
-    Worker { restoring: Vec<String> },
+    Worker,
     /// Reads a file that may crash its reader, started by a node
     #[command(hide = true)]
     Trial,
@@ -138,7 +138,7 @@ fn run(Cli { mut connection, command }: Cli) -> Result<ExitCode> {
     connection.token.take_if(|it| it.trim().is_empty());
     let client = || connection.client();
     match command {
-        Command::Worker { restoring } => as_child(|| spoor_search::worker_main(restoring.try_into().ok()))?,
+        Command::Worker => as_child(spoor_search::worker_main)?,
         Command::Trial => as_child(spoor_indexer::trial_main)?,
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -55,6 +55,16 @@ pub(crate) async fn check_is_folder(
     )))
 }
 
+/// An index at a bucket's root may have logs beside its folders, but not in them.
+pub(crate) fn check_is_outside_index(node: &Node, Place { url, access }: Place<'_>) -> Result<(), Error> {
+    let path = prefix_within(&node.config.index_url, url).unwrap_or_default();
+    let own = spoor_catalog::index_folders().find(|folder| path.split('/').next() == Some(folder));
+    match own.filter(|_| node.config.cloud.share_a_server(url, [access, &Default::default()])) {
+        Some(folder) => Err(Error::Invalid(format!("{url} lies in the index's own folder `{folder}`"))),
+        None => Ok(()),
+    }
+}
+
 /// Those that may share files with a source at this URL, in order of ID. A link can lead from a directory to any other.
 pub(crate) fn sources_near<'a>(snapshot: &'a Snapshot, url: &str) -> Vec<&'a Source> {
     let mut near = match Abilities::of(url).is_file_system {

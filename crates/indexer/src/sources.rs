@@ -14,7 +14,9 @@ use crate::discovery::{
 use crate::kinds::keep_kinds_apart;
 use crate::node::Place;
 use crate::pipeline::OldLogs;
-use crate::placement::{check_is_apart, check_is_folder, check_settings, sources_near};
+use crate::placement::{
+    check_is_apart, check_is_folder, check_is_outside_index, check_settings, sources_near,
+};
 use crate::versions::kept::{end_if_replacing, owe_from, register_name as versioning_register};
 use crate::versions::states::OldVersions;
 use crate::{Error, Indexer, bequest, former_index};
@@ -54,6 +56,7 @@ impl Indexer {
         check_is_folder(node, Place { url: typed, access: &settings.access }).await?;
         former_index::exclude_noted(node, &snapshot, &url, &mut settings).await?;
         let place = Place { url: &url, access: &settings.access };
+        check_is_outside_index(node, place)?;
         let parent = split_from.map(|name| named(&snapshot, name)).transpose()?;
         let (narrowed, handover) = parent.and_then(|parent| narrow(parent, &settings.include)).unzip();
         settings.split_from = narrowed.as_ref().map(|parent| parent.name.clone());

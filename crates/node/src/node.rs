@@ -17,7 +17,6 @@ use spoor_search::{Lane, OwnReads, Searcher, WorkerCommand};
 use spoor_store::{Cloud, Location};
 use spoor_upkeep::Upkeep;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::provider::Provider;
@@ -178,8 +177,9 @@ impl RunningNode {
         let index_and_backup = restoring
             .backup()
             .map(|(url, access)| [index_url.clone(), url.clone(), serde_json::json!(access).to_string()]);
-        let arguments = ["worker".to_owned()].into_iter().chain(index_and_backup.iter().flatten().cloned());
-        let workers = Arc::new(WorkerCommand::new(config.program, arguments.collect()));
+        let workers = Arc::new(
+            WorkerCommand::new(config.program, vec!["worker".into()]).restoring(index_and_backup.clone()),
+        );
         let stores = spoor_search::real_stores(Cloud::of_this_process());
         // A restored index uses the numbers of lost commits again.
         let fork = catalog.latest().forks().last().map(|(number, _)| number.to_string()).unwrap_or_default();
@@ -238,7 +238,7 @@ impl RunningNode {
             restoring,
             backups: Arc::default(),
             draining,
-            feeds: Arc::new(Semaphore::new(descriptors() / 4)),
+            feeds: spoor_search::FairQueue::new(feed_limits()),
             lookups: spoor_search::FairQueue::new(LOOKUPS),
         });
         started_node.get_or_init(|| Arc::downgrade(&node));
@@ -336,4 +336,10 @@ fn indexing_lag(indexer: Arc<OnceLock<Indexer>>) -> spoor_alerts::IndexingLag {
         let seconds = lag.map_or([None; 2], |lag| [lag.seconds, lag.late_seconds]);
         seconds.map(|seconds| Duration::try_from_secs_f64(seconds?).ok())
     })
+}
+
+/// One caller leaves a quarter of the places to the others.
+fn feed_limits() -> spoor_search::QueueLimits {
+    let slots = descriptors() / 4;
+    spoor_search::QueueLimits { slots, slots_per_principal: slots - slots / 4, waiting_per_principal: slots }
 }

@@ -16,6 +16,8 @@ use crate::error::ApiError;
 const PREFIX: &str = "searches/";
 /// Every node keeps them all in its snapshot.
 const SEARCHES_MAX: usize = 2_000;
+/// So that nobody can leave the others no room.
+const OF_A_USER_MAX: usize = SEARCHES_MAX / 4 * 3;
 const BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,7 +68,7 @@ impl Kept {
         let reads_all = caller.check_sources(sources).is_ok()
             && !(is_limited
                 && (sources.is_empty() || !sources.iter().all(|it| it.contains('*') || is_same(it))));
-        reads_all || self.identity == caller.identity()
+        reads_all || caller.is(&self.identity)
     }
 }
 
@@ -94,6 +96,10 @@ impl SavedSearches {
         let earlier = to_change(&snapshot, caller, &search.name)?;
         if earlier.is_none() && snapshot.registers(PREFIX).count() >= SEARCHES_MAX {
             return Err(ApiError::invalid(format!("up to {SEARCHES_MAX} searches can be saved")));
+        }
+        let own = || shown_to(caller, &snapshot).values().filter(|it| caller.is(&it.kept.identity)).count();
+        if earlier.is_none() && own() >= OF_A_USER_MAX {
+            return Err(ApiError::invalid(format!("one user can save up to {OF_A_USER_MAX} searches")));
         }
         let saved_after = earlier.as_ref().map_or(snapshot.seq(), |it| it.kept.saved_after);
         let kept = Kept { search, identity: caller.identity(), newest_source, saved_after };
@@ -139,7 +145,7 @@ fn shown_to(caller: &Caller, snapshot: &Snapshot) -> BTreeMap<String, Shown> {
         })
     });
     let (mut all, identity, mut by_name) = (Vec::from_iter(all), caller.identity(), BTreeMap::new());
-    all.sort_by_key(|it| (it.kept.identity != identity, it.kept.saved_after));
+    all.sort_by_key(|it| (it.kept.identity != identity, !caller.is(&it.kept.identity), it.kept.saved_after));
     for shown in all {
         let name = &shown.kept.search.name;
         by_name.insert(if by_name.contains_key(name) { shown.kept.full_name() } else { name.clone() }, shown);
@@ -150,8 +156,84 @@ fn shown_to(caller: &Caller, snapshot: &Snapshot) -> BTreeMap<String, Shown> {
 /// The one that the caller knows by this name, unless it is someone else's.
 fn to_change(snapshot: &Snapshot, caller: &Caller, name: &str) -> Result<Option<Shown>, ApiError> {
     let search = shown_to(caller, snapshot).remove(name);
-    if caller.role != Role::Admin && search.as_ref().is_some_and(|it| it.kept.identity != caller.identity()) {
+    if caller.role != Role::Admin && search.as_ref().is_some_and(|it| !caller.is(&it.kept.identity)) {
         return Err(ApiError::new(StatusCode::CONFLICT, format!("the search `{name}` is someone else's")));
     }
     Ok(search)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use spoor_catalog::{ClusterClock, Member};
+    use spoor_model::Environment;
+    use spoor_net::Services;
+    use spoor_net::memory::Network;
+
+    use super::*;
+    use crate::access::Person;
+    use crate::jobs::Jobs;
+
+    async fn catalog() -> Catalog {
+        let (services, store) = (Services::default(), Arc::new(object_store::memory::InMemory::new()));
+        let (transport, me) = (Network::default().join("a", services.clone()), Member::new("a", 1));
+        Catalog::start(store, transport, &services, me, Environment::system(), Default::default())
+            .await
+            .unwrap()
+    }
+
+    fn person(subject: &str, address: &str) -> Caller {
+        let (name, issuer, subject) = (address.into(), "https://id.example".into(), subject.into());
+        Caller::signing_on(
+            Person { name, issuer, subject, other_names: [].into() },
+            ([127, 0, 0, 1], 1).into(),
+        )
+    }
+
+    fn search(name: &str) -> SavedSearch {
+        SavedSearch {
+            name: name.into(),
+            query: "a".into(),
+            since_seconds: None,
+            sources: vec![],
+            owner: "".into(),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn searches_follow_their_person_and_not_their_address() {
+        let (catalog, system) = (catalog().await, Environment::system());
+        let jobs = Jobs::new(catalog.clone(), ClusterClock::new(system.clone(), || None), system);
+        let (saved, before) = (SavedSearches::of(catalog.clone()), person("7", "vale@example.com"));
+        saved.save(&before, search("mine")).await.unwrap();
+        jobs.add(&before, Default::default()).await.unwrap();
+        let (after, heir) = (person("7", "moor@example.com"), person("8", "vale@example.com"));
+        for (caller, own) in [(&heir, 0), (&after, 1)] {
+            assert_eq!(
+                (saved.list(caller).await.unwrap().len(), jobs.list(caller).await.unwrap().len()),
+                (own, own)
+            );
+        }
+        saved.save(&after, search("mine")).await.unwrap();
+        assert_eq!(catalog.latest().registers(PREFIX).count(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_user_leaves_room_for_the_others() {
+        let (saved, greedy) = (SavedSearches::of(catalog().await), person("7", "a@example.com"));
+        let register = |number: usize| {
+            let (search, identity) = (search(&number.to_string()), greedy.identity());
+            let kept = Kept { search, identity, newest_source: None, saved_after: 0 };
+            RegisterUpdate::set(
+                format!("{PREFIX}{}", kept.full_name()),
+                None,
+                serde_json::to_vec(&kept).unwrap(),
+            )
+        };
+        saved.commit((0..OF_A_USER_MAX).map(register).collect()).await.unwrap();
+        assert!(saved.save(&greedy, search("more")).await.is_err());
+        saved.save(&greedy, search("0")).await.unwrap();
+        saved.save(&person("8", "b@example.com"), search("more")).await.unwrap();
+    }
 }

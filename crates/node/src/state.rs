@@ -7,7 +7,6 @@ use spoor_catalog::ClusterClock;
 use spoor_indexer::Indexer;
 use spoor_model::Environment;
 use spoor_search::Searcher;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::provider::Provider;
@@ -37,7 +36,7 @@ pub(crate) struct Node {
     pub backups: Arc<tokio::sync::Mutex<()>>,
     pub draining: CancellationToken,
     /// For clients that follow the alerts. Each holds a descriptor, and is never idle.
-    pub feeds: Arc<Semaphore>,
+    pub feeds: spoor_search::FairQueue,
     /// Turns to find an alert by its ID.
     pub lookups: spoor_search::FairQueue,
 }

@@ -114,12 +114,7 @@ async fn sweep(context: &Context, kind: ObjectKind) -> Result<()> {
 async fn sweep_staged_files(context: &Context) -> Result<()> {
     let Some(directory) = &context.config.directory else { return Ok(()) };
     // Only Spoor's own folders, since the directory may hold other things.
-    for folder in ObjectKind::ALL.map(ObjectKind::folder).into_iter().chain([
-        "catalog",
-        "audit",
-        "traces",
-        "rule-texts",
-    ]) {
+    for folder in spoor_catalog::index_folders() {
         let (folder, age) = (directory.join(folder), context.config.orphan_age);
         tokio::task::spawn_blocking(move || remove_staged_files(&folder, age)).await??;
     }

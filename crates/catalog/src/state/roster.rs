@@ -87,6 +87,7 @@ impl SourceState {
             only_guesses_before: _,
             has_divided: _,
             no_logs: _,
+            gave_up_lines: _,
         } = self;
         self.gap().is_none()
             && totals.files_kept + totals.files_undecoded + totals.guessed_times == 0

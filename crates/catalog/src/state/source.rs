@@ -40,6 +40,8 @@ pub struct SourceState {
     pub is_migrated: bool,
     /// Holds the times of the lines that name no zone, and were taken as UTC.
     pub unzoned: Option<TimeRange>,
+    /// The last commit in which another source took lines from it. It is noted from format 7 on.
+    pub gave_up_lines: Option<Seq>,
 }
 
 /// The return of a source's lines that had expired, and are within its retention again.
@@ -273,6 +275,8 @@ struct Described {
     is_migrated: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     unzoned: Option<TimeRange>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    gave_up_lines: Option<Seq>,
 }
 
 impl From<StoredSource> for SourceState {
@@ -294,6 +298,7 @@ impl From<StoredSource> for SourceState {
             no_logs,
             is_migrated,
             unzoned,
+            gave_up_lines,
         } = described;
         // 0.3.0 moved a bound back without reading anything again.
         let left_out = once_retained_from.map(|to| TimeRange { from: retained_from, to });
@@ -318,6 +323,7 @@ impl From<StoredSource> for SourceState {
             no_logs,
             is_migrated,
             unzoned,
+            gave_up_lines,
         }
     }
 }
@@ -342,6 +348,7 @@ impl From<SourceState> for StoredSource {
             no_logs,
             is_migrated,
             unzoned,
+            gave_up_lines,
         } = state;
         Self(
             Described {
@@ -361,6 +368,7 @@ impl From<SourceState> for StoredSource {
                 no_logs,
                 is_migrated,
                 unzoned,
+                gave_up_lines,
             },
             FirstTotals::default(),
             retained_from,

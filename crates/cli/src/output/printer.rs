@@ -183,6 +183,7 @@ fn no_formula(cell: &str) -> Cow<'_, str> {
 #[test]
 fn csv_cells_are_never_formulas() {
     let cells = ["=cmd|' /c calc'!A1", "\t@SUM(1)", "-12.5", "a,\"b\""];
+    assert_eq!(["-inf", "+nan", "-1e3"].map(no_formula), ["'-inf", "'+nan", "-1e3"]);
     assert_eq!(["@time", "@SUM(1)", "=a"].map(title), ["@time", "'@SUM(1)", "'=a"]);
     assert_eq!(
         csv_record(cells.into_iter().map(no_formula)).unwrap(),

@@ -202,6 +202,18 @@ async fn a_role_in_another_account_and_region_is_assumed_once_for_all_workers_an
         preview.contains(KEY) && preview.contains("Allow kms:Decrypt") && !preview.contains("token"),
         "{preview}"
     );
+
+    let admin = crate::access::create_token(&cluster, &["ada", "--role=admin"]).await;
+    let author = crate::access::create_token(&cluster, &["bo", "--role=author", "--token", &admin]).await;
+    for (token, command, is_told) in [
+        (&admin, "source list -ojsonl", true),
+        (&author, "source list -ojsonl", false),
+        (&admin, "status --wait --json", false),
+        (&admin, "search --source=_audit role_arn", false),
+    ] {
+        let said = run(&cluster, &format!("{command} --token {token}")).await;
+        assert!(said.contains("theirs") && said.contains("open+sesame") == is_told, "{command}: {said}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

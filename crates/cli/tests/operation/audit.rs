@@ -180,6 +180,31 @@ async fn without_the_audit_log_only_a_revocation_goes_ahead() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_job_is_cancelled_without_the_audit_log() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    let id = cluster.run(&["search", "x", "--detach"]).await.unwrap();
+    site.set_faults(Faults { error_rate: 1.0, only: Some("site/index/audit/".into()), ..Faults::default() })
+        .await;
+    cluster.run(&["query", "cancel", id.trim()]).await.unwrap();
+    assert!(cluster.client(0).get("jobs").await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_beyond_the_callers_role_is_recorded_without_what_it_asked() {
+    let site = Site::new().await;
+    let cluster = site.start().await;
+    let admin = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let reader = create_token(&cluster, &["rita", "--role=reader", "--token", &admin]).await;
+    let call = format!("DELETE /api/v1/tokens/{admin}");
+    assert_eq!(request(cluster.client(0).url(), Some(&reader), &call, Value::Null).await.0, 403);
+    let recorded = || async { Ok(audited(&cluster, &admin, "action=refused user=rita").await.pop()) };
+    let record = wait_for("the record", PATIENCE, recorded).await.unwrap();
+    let record: Value = serde_json::from_str(&record).unwrap();
+    assert_eq!(record["details"], json!({ "method": "DELETE", "route": "/api/v1/tokens/{name}" }));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn alerts_that_are_listed_while_searches_fill_the_queue_are_recorded() {
     let site = Site::new().await;
     let cluster = site.start().await;
@@ -297,6 +322,13 @@ async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
         }
     }
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
+
+    for [noun, verb] in [["session", "revoke"], ["group", "remove"], ["rule", "remove"], ["saved", "remove"]]
+    {
+        assert!(cluster.run(&[noun, verb, &admin, "--token", &admin]).await.is_err());
+    }
+    let records = audited(&cluster, &admin, "*").await.concat();
+    assert!(records.contains("session.revoke") && !records.contains(&admin[admin.len() - 40..]), "{records}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

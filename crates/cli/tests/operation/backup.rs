@@ -218,8 +218,8 @@ async fn follow_the_guide(mut site: Site) {
         false => site.bucket("index-bucket"),
     };
     for folder in index.list_with_delimiter(Some(&"spoor".into())).await.unwrap().common_prefixes {
-        let known = ["alerts", "audit", "blobs", "catalog", "cluster", "rule-texts", "segments", "traces"];
-        assert!(known.contains(&folder.filename().unwrap()), "backups do not take {folder}");
+        let is_known = spoor_catalog::index_folders().any(|it| folder.filename() == Some(it));
+        assert!(is_known, "backups do not take {folder}");
     }
 
     // The backup knows nothing of these.
@@ -520,6 +520,10 @@ async fn logs_that_lie_inside_the_index_area_are_neither_backed_up_nor_written()
     let (index, log) = (site.bucket("index-bucket"), "spoor/var/app/a.json".into());
     index.put(&log, event(1, "read").into()).await.unwrap();
     site.run("source add app s3://index-bucket/spoor/var/app").await;
+    for folder in ["audit", "audit/2026/", "cluster", "traces/"] {
+        site.refusal(&format!("source add own s3://index-bucket/spoor/{folder}"), "the index's own folder")
+            .await;
+    }
     site.run("status --wait").await;
     site.run(step("back up")).await;
     site.lose_the_index().await;

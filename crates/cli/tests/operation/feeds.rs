@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use spoor_lab::harness::{Node, wait_for};
+use spoor_lab::harness::{Cluster, Node, wait_for};
 
+use crate::access::create_token;
 use crate::{http, setup};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -14,14 +15,23 @@ async fn feeds_take_a_quarter_of_a_nodes_descriptors_and_more_are_refused() {
     limited.args(["-c", r#"ulimit -n 512 && exec "$0" "$@""#]).arg(&setup.spoor);
     let node = Node::start_as(limited, &setup).await.unwrap();
     let client = http().tls_certs_only([]).build().unwrap();
-    let follow = || client.get(format!("{}/api/v1/alerts?follow=true", node.client.url())).send();
+    let cluster = Cluster { setup, nodes: vec![node] };
+    let first = create_token(&cluster, &["ada", "--role=admin"]).await;
+    let second = create_token(&cluster, &["bo", "--token", &first]).await;
+    let url = format!("{}/api/v1/alerts?follow=true", cluster.client(0).url());
+    let follow_as = |token| client.get(&url).bearer_auth(token).send();
+    let follow = || follow_as(&second);
 
+    // One caller leaves a quarter of them to others.
     let mut feeds = Vec::new();
-    for _ in 0..128 {
-        feeds.push(follow().await.unwrap().error_for_status().unwrap());
+    for (token, places) in [(&first, 96), (&second, 32)] {
+        for _ in 0..places {
+            feeds.push(follow_as(token).await.unwrap().error_for_status().unwrap());
+        }
+        assert_eq!(follow_as(token).await.unwrap().status(), 429);
     }
-    assert_eq!(follow().await.unwrap().status(), 429);
-    assert!(node.client.get("alerts").await.unwrap().is_empty());
+    let reader = cluster.client(0).clone().with_token(Some(second.clone()));
+    assert!(reader.get("alerts").await.unwrap().is_empty());
 
     feeds.pop();
     let is_taken = || async { Ok(follow().await?.status().is_success().then_some(())) };

@@ -281,3 +281,32 @@ async fn a_job_gives_up_the_lines_that_pass_to_a_source_within_its_own() {
     let lacks_it = async || Ok(Some(result(&cluster, &[&id]).await.1).filter(|it| !it.contains("card")));
     assert!(wait_for("the new answer", PATIENCE, lacks_it).await.unwrap().contains("login"));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limited_job_loses_the_lines_that_have_moved_while_others_have_yet_to() {
+    let scratch = tempfile::tempdir().unwrap();
+    let store = Server::start(Args::local(scratch.path().join("store"))).await.unwrap();
+    let (index, s3_endpoint) = ("s3://index/spoor".into(), Some(store.endpoint()));
+    let cluster = Cluster::start(Setup { index, s3_endpoint, ..setup(scratch.path()) }, 1).await.unwrap();
+    let logs = harness::bucket(&store.endpoint(), "logs").unwrap();
+    for (key, word) in [("all/a.log", "login"), ("all/pci/a.log", "card"), ("all/pci/stuck.log", "other")] {
+        logs.put(&key.into(), format!("2026-03-01T00:00:00Z found {word}\n").into()).await.unwrap();
+    }
+    cluster.add_source("all", "s3://logs/all").await.unwrap();
+    cluster.wait_until_indexed().await.unwrap();
+    cluster.run(&["source", "set", "all", "--exclude", "pci/**"]).await.unwrap();
+    let admin = format!("--token={}", create_token(&cluster, &["ada", "--role=admin"]).await);
+    let limited = format!("--token={}", create_token(&cluster, &["desk", "--source=all", &admin]).await);
+    let id = detach(&cluster, &["card OR login", &limited]).await;
+    assert!(result(&cluster, &[&id, &limited]).await.1.contains("card"));
+
+    let stuck = Faults { error_rate: 1.0, only: Some("logs/all/pci/stuck".into()), ..Faults::default() };
+    store.admin().set_faults(&stuck).await.unwrap();
+    cluster.run(&["source", "add", "pci", "s3://logs/all/pci", &admin]).await.unwrap();
+    let has_moved = async || {
+        let found = cluster.try_run(&["search", "card", "--source=pci", &admin]).await?;
+        Ok((!found.stdout.is_empty()).then_some(()))
+    };
+    wait_for("the first file", PATIENCE, has_moved).await.unwrap();
+    assert_eq!(result(&cluster, &[&id, &limited]).await.1, "2026-03-01T00:00:00Z found login\n");
+}

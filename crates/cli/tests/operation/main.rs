@@ -22,6 +22,7 @@ mod old_counts;
 mod overlap;
 mod parquet;
 mod releases;
+mod replies;
 mod restored_histories;
 mod revocation;
 mod rolling;

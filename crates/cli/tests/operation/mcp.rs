@@ -135,3 +135,52 @@ async fn a_model_a_job_and_a_saved_search_can_use_a_stored_list() {
     assert_eq!(misspelt.send().await.unwrap().json::<Value>().await.unwrap()["result"]["isError"], true);
     assert!(cluster.run(&["search", "list(fed)", "--detach"]).await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_is_answered_message_by_message() {
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let post = async |batch: Value| {
+        tool_call(cluster.client(0).url(), "", Value::Null).json(&batch).send().await.unwrap()
+    };
+    let notice = json!({ "jsonrpc": "2.0", "method": "notifications/initialized" });
+    let sources =
+        json!({ "jsonrpc": "2.0", "id": "b", "method": "tools/call", "params": { "name": "sources" } });
+    let batch = json!([{ "jsonrpc": "2.0", "id": 1, "method": "ping" }, notice, sources, { "id": 3 }]);
+    let replies: Vec<Value> = post(batch).await.json().await.unwrap();
+    let outcomes = Vec::from_iter(replies.iter().map(|it| json!([it["id"], it["result"].is_object()])));
+    assert_eq!(outcomes, [json!([1, true]), json!(["b", true]), json!([3, false])]);
+    for (batch, status) in [(json!([notice]), 202), (json!([]), 400), (json!(vec![sources; 65]), 400)] {
+        assert_eq!(post(batch).await.status(), status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_standard_input_no_batches_are_promised_and_a_new_session_is_used_at_once() {
+    use std::process::Stdio;
+
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+    let scratch = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(setup(scratch.path()), 1).await.unwrap();
+    let (token, server) = (create_token(&cluster, &["ada", "--role=admin"]).await, cluster.client(0).url());
+    let mut command = tokio::process::Command::from(cluster.setup.command());
+    command.args(["mcp", "--server", server]).env("XDG_STATE_HOME", scratch.path()).kill_on_drop(true);
+    let mut mcp = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut input, mut output) =
+        (mcp.stdin.take().unwrap(), BufReader::new(mcp.stdout.take().unwrap()).lines());
+    let mut ask = async |id: u8, method: &str, params: Value| {
+        let message = json!({ "jsonrpc": "2.0", "id": id, "method": method, "params": params });
+        input.write_all(format!("{message}\n").as_bytes()).await.unwrap();
+        serde_json::from_str::<Value>(&output.next_line().await.unwrap().unwrap()).unwrap()["result"].take()
+    };
+    let client = json!({ "name": "test", "version": "1" });
+    let hello = json!({ "protocolVersion": "2025-03-26", "capabilities": {}, "clientInfo": client });
+    assert_eq!(ask(1, "initialize", hello).await["protocolVersion"], "2024-11-05");
+    assert_eq!(ask(2, "tools/call", json!({ "name": "sources" })).await["isError"], true);
+
+    let sessions = scratch.path().join("spoor/sessions");
+    std::fs::create_dir_all(&sessions).unwrap();
+    std::fs::write(sessions.join(format!("{server}/").replace('/', "%2F")), token).unwrap();
+    assert_eq!(ask(3, "tools/call", json!({ "name": "sources" })).await["isError"], false);
+}

@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use regex::Regex;
-use spoor_catalog::{BACKUP_MANIFEST, Catalog};
+use spoor_catalog::{BACKUP_MANIFEST, Catalog, LASTING_FOLDERS};
 use spoor_store::{ReadError, Reader, Store, object_path};
 
 use super::page::{INDEX_HEAD, INDEX_HEAD_BYTES_MAX, ListedFile, Page};
@@ -20,12 +20,12 @@ static OWN_KEY: LazyLock<Regex> = LazyLock::new(|| {
         | (?:segments|alerts|blobs) / [0-9a-f]{2} / [0-9a-f]{16}-[0-9]+
         | catalog / (?: head | probe | restoring | objects/[0-9a-f]{16}-[0-9]+\.[0-9]+ )
         | cluster / (?: authority\.(?:json|pem) | probe | clock )
-        | (?:traces|rule-texts) / [0-9a-f]{16}-[0-9]+
+        | (?:LASTING) / [0-9a-f]{16}-[0-9]+
         | (?:other|holds) / [0-9a-f]{16}
         | revoked / [0-9a-f]{64}
         | spoor-backup\.json
     ) $";
-    Regex::new(pattern).expect("the pattern is valid")
+    Regex::new(&pattern.replace("LASTING", &LASTING_FOLDERS.join("|"))).expect("the pattern is valid")
 });
 
 /// Each with words that it holds. Whatever makes an area writes one of these first, and the head comes last here because

@@ -15,7 +15,8 @@ async fn a_marker_hides_the_objects_of_its_index_or_backup_and_never_a_log() {
     let restoring = ("catalog/restoring", r#"{"url":"s3://b","number":1,"taken_at":0,"image":7}"#);
     for (folder, (marker, text)) in [("", MANIFEST), ("trial/", restoring), ("web/", (MANIFEST.0, "x\n"))] {
         cluster.put(&format!("{folder}{marker}"), text).await;
-        for key in [RECORD, SEGMENT, "audit/audit.log"] {
+        for key in [RECORD, SEGMENT, "audit/audit.log", "traces/0123456789abcdef-7", "holds/0123456789abcdef"]
+        {
             cluster.put(&format!("{folder}{key}"), format!("{folder}{key}\n")).await;
         }
     }
@@ -23,7 +24,7 @@ async fn a_marker_hides_the_objects_of_its_index_or_backup_and_never_a_log() {
     let (lookalikes, logs): (Vec<_>, Vec<_>) =
         cluster.ledger().await.into_keys().partition(|key| key.starts_with("web/"));
     assert_eq!(logs, ["audit/audit.log", "trial/audit/audit.log"]);
-    assert_eq!(lookalikes.len(), 4);
+    assert_eq!(lookalikes.len(), 6);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -36,7 +36,7 @@ pub(super) struct Records {
 /// Whether Spoor writes `'` before the cell, so that a spreadsheet does not compute it. Reading takes that off again.
 pub fn is_guarded_in_csv(cell: &str) -> bool {
     let formula = cell.trim_start_matches('\'');
-    formula.trim_start().starts_with(['=', '+', '-', '@']) && formula.parse::<f64>().is_err()
+    formula.trim_start().starts_with(['=', '+', '-', '@']) && !formula.parse().is_ok_and(f64::is_finite)
 }
 
 enum Unread {

@@ -103,6 +103,11 @@ impl Caller {
         }
     }
 
+    /// Whether that [identity](Self::identity) is the caller's. A person's may be from before their address changed.
+    pub fn is(&self, identity: &str) -> bool {
+        self.person.as_ref().map_or_else(|| identity == self.identity(), |it| identity.ends_with(&it.mark()))
+    }
+
     /// What others search for is as secret as the audit log.
     pub fn sees_others_searches(&self) -> bool {
         self.role == Role::Admin && self.sources.is_none()

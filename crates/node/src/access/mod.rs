@@ -20,6 +20,7 @@ pub(crate) use caller::Caller;
 pub(crate) use grant::{Grant, Role};
 pub(crate) use origin::is_of_other_origin;
 pub(crate) use person::Person;
+pub(crate) use secret::without_secrets;
 use spoor_catalog::{Catalog, SIXTH};
 pub(crate) use tokens::{Tokens, revoked_in, valid_hashes, valid_in};
 pub(crate) use views::{SOURCE_PATTERNS_MAX, Views};

@@ -52,8 +52,13 @@ impl Person {
 
     /// An address may pass to someone else. No token's name has a `#`.
     pub fn unique_name(&self) -> String {
-        let mark = format!("#{}", &sha256(&format!("{} {}", self.issuer, self.subject))[..12]);
+        let mark = self.mark();
         format!("{}{mark}", self.name.trim_end_matches(&mark))
+    }
+
+    /// What every unique name ends with that the person has had.
+    pub(super) fn mark(&self) -> String {
+        format!("#{}", &sha256(&format!("{} {}", self.issuer, self.subject))[..12])
     }
 
     pub fn is_called(&self, name: &str) -> bool {

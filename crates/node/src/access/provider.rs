@@ -153,18 +153,33 @@ impl Provider {
         }
         let (subject, mut documents) = (claims["sub"].as_str().unwrap_or_default().to_owned(), vec![claims]);
         // A provider may put no more than the subject into the token, and tell the rest when asked.
-        if wanted.iter().any(|claim| values_of(claim, &documents).is_none())
+        let lacks_groups = wanted.iter().any(|claim| values_of(claim, &documents).is_none());
+        if (lacks_groups || values_of("email", &documents).is_none())
             && let (Some(url), Some(access)) =
                 (&description.userinfo_endpoint, tokens["access_token"].as_str())
         {
-            let told: Claims = fetch(self.request(Method::GET, url)?.bearer_auth(access)).await?;
-            if told.get("sub").is_none_or(|it| *it != *subject) {
-                return Err(refused("the provider's user information is of someone else"));
+            match self.user_information(url, access, &subject).await {
+                Ok(told) => documents.push(told),
+                Err(error) if lacks_groups => return Err(error),
+                // Entra's is on another host, which a node may be unable to reach, and vouches for no address anyway.
+                Err(error) => {
+                    tracing::warn!(error = error.message(), "a person signs on without their address")
+                }
             }
-            documents.push(told);
         }
         let groups = wanted.iter().filter_map(|claim| values_of(claim, &documents)).flatten().collect();
         Ok((Person::described_in(&documents, &self.settings.issuer, &subject), groups))
+    }
+
+    async fn user_information(
+        &self,
+        url: &str,
+        access_token: &str,
+        subject: &str,
+    ) -> Result<Claims, ApiError> {
+        let told: Claims = fetch(self.request(Method::GET, url)?.bearer_auth(access_token)).await?;
+        let is_theirs = told.get("sub").is_some_and(|it| it == subject);
+        is_theirs.then_some(told).ok_or_else(|| refused("the provider's user information is of someone else"))
     }
 
     /// A client's secret goes into the body, as Entra and Google describe it, or into a header. No provider tells which
@@ -239,4 +254,61 @@ fn unusable(error: impl Into<Box<dyn std::error::Error>>) -> ApiError {
 
 fn refused(reason: impl std::fmt::Display) -> ApiError {
     ApiError::new(StatusCode::FORBIDDEN, format!("the sign-on is refused: {reason}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use jsonwebtoken::jwk::Jwk;
+    use jsonwebtoken::{Algorithm, EncodingKey, Header};
+    use serde_json::json;
+
+    use super::*;
+
+    /// The name of someone whose ID token has groups and no address.
+    async fn name_given(user_information: Value) -> String {
+        // PKCS #8 for an Ed25519 key, whose last 32 bytes may be any.
+        let key = EncodingKey::from_ed_der(
+            &[hex::decode("302e020100300506032b657004220420").unwrap(), vec![7; 32]].concat(),
+        );
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let issuer = format!("http://{}", listener.local_addr().unwrap());
+        let claims = json!({
+            "iss": issuer, "sub": "7", "aud": "spoor", "iat": 0, "exp": 1_u64 << 40, "nonce": nonce_of("v"),
+            "groups": ["soc"],
+        });
+        // One document answers all but the last request.
+        let document = json!({
+            "issuer": issuer, "authorization_endpoint": issuer, "token_endpoint": issuer, "jwks_uri": issuer,
+            "userinfo_endpoint": format!("{issuer}/user"),
+            "keys": [Jwk::from_encoding_key(&key, Algorithm::EdDSA).unwrap()],
+            "id_token": jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key).unwrap(),
+            "access_token": "a",
+        });
+        let routes = axum::Router::new()
+            .route("/user", axum::routing::get(async || axum::Json(user_information)))
+            .fallback(async || axum::Json(document));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        let (client_id, groups_claims) = ("spoor".into(), vec!["groups".into()]);
+        let settings = SignOn {
+            issuer,
+            client_id,
+            client_secret: None,
+            scopes: None,
+            groups_claims,
+            session_length: PATIENCE,
+        };
+        let proof = Proof { code: "c".into(), verifier: "v".into(), redirect_uri: "r".into() };
+        let (person, groups) = Provider::new(settings).unwrap().finish(proof).await.unwrap();
+        assert_eq!(groups, ["soc".into()].into());
+        person.name
+    }
+
+    #[tokio::test]
+    async fn an_address_is_asked_for_though_the_token_has_the_groups() {
+        let told = |sub| json!({ "sub": sub, "email": "a@example.com", "email_verified": true, "groups": ["other"] });
+        assert_eq!(name_given(told("7")).await, "a@example.com");
+        for useless in [told("8"), json!("no object")] {
+            assert!(name_given(useless).await.starts_with("7#"));
+        }
+    }
 }

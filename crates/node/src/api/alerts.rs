@@ -91,8 +91,8 @@ pub(super) async fn set_retention(
 pub(super) async fn list(State(node): Shared, caller: Caller, Params(params): Params<AlertParams>) -> Reply {
     let (follow, rule) = (params.follow, params.rule.clone());
     let too_many =
-        |_| ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
-    let feed = follow.then(|| node.feeds.clone().try_acquire_owned()).transpose().map_err(too_many)?;
+        || ApiError::new(StatusCode::TOO_MANY_REQUESTS, "too many clients follow the alerts on this node");
+    let feed = follow.then(|| node.feeds.try_enter(&caller.name).ok_or_else(too_many)).transpose()?;
     // Alerts are needed most when something is broken, so their list does not wait for its record.
     node.audit.note(&caller, "alerts", params.as_audited())?;
     let (alerts, shared) = (matching(&node, &caller, params).await?, node.clone());

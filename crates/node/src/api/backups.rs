@@ -60,11 +60,9 @@ pub(super) async fn create(State(node): Shared, caller: Caller, Input(request): 
     let busy = |_| ApiError::new(StatusCode::CONFLICT, "this node is making a backup already");
     let turn = node.backups.clone().try_lock_owned().map_err(busy)?;
     let (url, session) = vet(&node, &caller, ACTION, json!({}), open(&node, &caller, &request)).await?;
-    // Whoever reads the index must not learn from it how to assume the role.
-    let shown = Access { external_id: None, ..request.access.clone() };
     let details = json!({
         "url": url, "keep": request.keep, "segments": request.segments,
-        "drop_old_formats": request.drop_old_formats, "access": shown,
+        "drop_old_formats": request.drop_old_formats, "access": request.access,
     });
     let (counter, (recorded, is_recorded)) = (session.counter(), oneshot::channel());
     // Like any change, it goes on if its client leaves.

@@ -1,9 +1,13 @@
 //! The steps that every change takes: its audit record, a fresh look at the token, the change, and its outcome.
 
-use serde_json::Value;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::StatusCode;
+use axum::middleware::Next;
+use axum::response::Response;
+use serde_json::{Value, json};
 use spoor_catalog::Proviso;
 
-use super::Reply;
+use super::{Reply, Shared};
 use crate::access::Caller;
 use crate::audit::Entry;
 use crate::error::ApiError;
@@ -33,6 +37,23 @@ pub(super) async fn vet<T>(
             .await;
     }
     outcome
+}
+
+/// Records a change that its caller has no right to. Only its route is kept, since the rest was never vetted.
+pub(super) async fn note_refusal(
+    State(node): Shared,
+    caller: Caller,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let details = json!({ "method": request.method().as_str(), "route": route.as_str() });
+    let response = next.run(request).await;
+    if response.status() == StatusCode::FORBIDDEN {
+        // Nothing was done, so the refusal stands even if there is no room for its record.
+        let _ = node.audit.note(&caller, "refused", details);
+    }
+    response
 }
 
 impl<'a> Change<'a> {

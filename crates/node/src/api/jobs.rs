@@ -56,7 +56,7 @@ pub(super) async fn remove(
     Path(id): Path<String>,
 ) -> Reply<Json<Described>> {
     let Found { described, .. } = node.jobs.find(&caller, &id).await?;
-    let change = Change::record(&node, &caller, "job.remove", as_audited(&described)).await?;
+    let change = Change::record_urgent(&node, &caller, "job.remove", as_audited(&described)).await?;
     change.make(node.jobs.remove(&caller, &id), |()| json!({})).await?;
     Ok(Json(described))
 }

@@ -125,7 +125,8 @@ pub(crate) fn router(node: Arc<Node>) -> Router {
         .route("/session", delete(sessions::end_own))
         .route("/sessions/{person}", delete(sessions::revoke))
         .route("/tokens", post(tokens::create))
-        .route("/tokens/{name}", delete(tokens::revoke));
+        .route("/tokens/{name}", delete(tokens::revoke))
+        .route_layer(from_fn_with_state(node.clone(), change::note_refusal));
     let api = (reading.route_layer(reads.clone()))
         .merge(changing.route_layer(from_fn_with_state(node.tokens.clone(), guard::changes)))
         .route(

@@ -69,6 +69,7 @@ pub(super) async fn list(State(node): Shared, caller: Caller) -> Reply {
             source.settings.split_from.take_if(|parent| !caller.may_read(parent));
             source.settings.exclude.clear();
         }
+        source.settings.access.external_id.take_if(|_| caller.role != Role::Admin);
         source
     };
     Ok(body::list(caller.default_sources(&snapshot).map(|it| shown(Source::clone(&it.source))).collect()))

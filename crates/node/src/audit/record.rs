@@ -1,12 +1,17 @@
 //! The lines of one act. All that was asked is kept, in lines that are short enough to be indexed.
 
+use std::borrow::Cow;
+
 use serde_json::{Map, Value};
+
+use crate::access::without_secrets;
 
 const LINE_BYTES: usize = 1 << 20;
 const PIECE_BYTES: usize = 64 << 10;
 
 /// Details that are too long for one line go on in lines whose action is `continued`.
-pub(super) fn lines(head: &Value, action: &str, details: Value) -> Vec<u8> {
+pub(super) fn lines(head: &Value, action: &str, mut details: Value) -> Vec<u8> {
+    hide_secrets(&mut details);
     let mut lines = Vec::new();
     for (nth, details) in parts(details).into_iter().enumerate() {
         let mut line = head.clone();
@@ -16,6 +21,28 @@ pub(super) fn lines(head: &Value, action: &str, details: Value) -> Vec<u8> {
         lines.push(b'\n');
     }
     lines
+}
+
+/// A token's secret may be given by mistake wherever a name is. An external ID lets whoever has a node's credentials
+/// assume its role.
+fn hide_secrets(details: &mut Value) {
+    match details {
+        Value::String(text) => {
+            if let Cow::Owned(hidden) = without_secrets(text) {
+                *text = hidden;
+            }
+        }
+        Value::Array(items) => items.iter_mut().for_each(hide_secrets),
+        Value::Object(fields) => {
+            fields
+                .get_mut("external_id")
+                .filter(|it| it.is_string())
+                .into_iter()
+                .for_each(|id| *id = "(hidden)".into());
+            fields.values_mut().for_each(hide_secrets);
+        }
+        _ => {}
+    }
 }
 
 fn parts(details: Value) -> Vec<Value> {
@@ -73,6 +100,14 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn no_external_id_is_kept() {
+        let access = json!({ "role_arn": "role", "external_id": "7f3a" });
+        let details = json!({ "access": access, "change": { "access": access } });
+        let written = String::from_utf8(lines(&json!({}), "source.update", details)).unwrap();
+        assert!(written.contains("role") && !written.contains("7f3a"), "{written}");
+    }
 
     #[test]
     fn long_details_are_kept_whole_in_short_lines() {

@@ -85,6 +85,13 @@ impl Job {
         self.searched(basis, snapshot).count() == basis.sources
             && self.searched(basis, snapshot).chain(dividing).all(|it| it.last_intervention() <= basis.as_of)
             && !self.may_have_given_up_files(basis, snapshot)
+            && !self.has_lost_rights_to_lines(basis, snapshot)
+    }
+
+    /// Others may still read those lines, so their jobs need not run again for each file that moves.
+    fn has_lost_rights_to_lines(&self, basis: &Basis, snapshot: &Snapshot) -> bool {
+        self.caller.sources.is_some()
+            && self.searched(basis, snapshot).any(|it| it.gave_up_lines > Some(basis.as_of))
     }
 
     /// A source within or around one that was searched takes that one's excluded files as it reads its old ones.

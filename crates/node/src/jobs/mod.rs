@@ -59,8 +59,8 @@ impl Jobs {
         let (snapshot, now) = (self.catalog.latest(), self.clock.now());
         let kept = Stored::all_in(&snapshot).filter(|it| !now.has_reached(it.job.expires_at()));
         let owners = Vec::from_iter(kept.map(|it| it.job.caller.identity()));
-        let (owner, full) = (caller.identity(), |message| Err(ApiError::new(StatusCode::CONFLICT, message)));
-        if owners.iter().filter(|it| **it == owner).count() >= JOBS_OF_A_USER_MAX {
+        let full = |message| Err(ApiError::new(StatusCode::CONFLICT, message));
+        if owners.iter().filter(|it| caller.is(it)).count() >= JOBS_OF_A_USER_MAX {
             return full(format!("you have {JOBS_OF_A_USER_MAX} jobs; remove one with `spoor query cancel`"));
         } else if owners.len() >= JOBS_MAX {
             return full(format!("the cluster has {JOBS_MAX} jobs; wait until one expires or is removed"));
@@ -117,6 +117,6 @@ impl Jobs {
     /// One that has expired may still await its deletion.
     fn shows(&self, Stored { job, .. }: &Stored, caller: &Caller) -> bool {
         !self.clock.now().has_reached(job.expires_at())
-            && (caller.sees_others_searches() || caller.identity() == job.caller.identity())
+            && (caller.sees_others_searches() || caller.is(&job.caller.identity()))
     }
 }

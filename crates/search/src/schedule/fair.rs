@@ -81,6 +81,11 @@ impl FairQueue {
         self.enter_for((principal, 0), 1).await
     }
 
+    /// None if it would have to wait.
+    pub fn try_enter(&self, principal: &str) -> Option<Slot> {
+        futures::FutureExt::now_or_never(tokio::task::coop::unconstrained(self.enter(principal)))?.ok()
+    }
+
     /// Takes several slots as one. It needs only the first to be free, so small entries cannot starve it.
     /// `query` is any number that tells the principal's queries apart.
     pub async fn enter_for(&self, (principal, query): (&str, u64), slots: usize) -> Result<Slot, QueueFull> {

@@ -51,7 +51,11 @@ pub trait Launcher: Send + Sync {
 pub struct WorkerCommand {
     program: PathBuf,
     arguments: Vec<String>,
+    restoring: Option<[String; 3]>,
 }
+
+/// Every user of the machine can read a process's arguments, and a backup's access may have an external ID.
+pub(super) const RESTORING: &str = "SPOOR_WORKER_RESTORING";
 
 impl WorkerCommand {
     /// Also raises this process's limit on open files, since each worker takes three.
@@ -60,7 +64,12 @@ impl WorkerCommand {
         if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
-        Self { program, arguments }
+        Self { program, arguments, restoring: None }
+    }
+
+    /// The index's URL, and the URL and access of the backup from which it is being restored.
+    pub fn restoring(self, restoring: Option<[String; 3]>) -> Self {
+        Self { restoring, ..self }
     }
 }
 
@@ -69,6 +78,7 @@ impl Launcher for WorkerCommand {
         let mut command = Command::new(&self.program);
         // Huge pages speed up a node's indexing, but would triple the memory of each of its many workers.
         command.env("MIMALLOC_ALLOW_THP", "0");
+        command.env(RESTORING, serde_json::json!(self.restoring).to_string());
         // Its own group, so that Ctrl-C reaches only the node, which may still need it to drain.
         command.args(&self.arguments).process_group(0).kill_on_drop(true);
         // Spawning waits for the child to be scheduled, which on a busy machine would stall other queries.

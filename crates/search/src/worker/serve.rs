@@ -11,14 +11,17 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::compiled::CompiledJobs;
+use super::launch::RESTORING;
 use super::launch::{Duplex, Link};
 use super::slice::{Host, SliceRunner};
 use super::stores::{Opener, Stores, real_stores, with_backup};
 use crate::Stats;
 use crate::protocol::{BEAT, Order, Report, Task};
 
-/// What `spoor worker` runs. Call it before starting any runtime or thread. `restoring` is what [`with_backup`] takes.
-pub fn worker_main(restoring: Option<[String; 3]>) -> io::Result<()> {
+/// What `spoor worker` runs. Call it before starting any runtime or thread.
+pub fn worker_main() -> io::Result<()> {
+    let restoring: Option<[String; 3]> =
+        std::env::var(RESTORING).map_or(Ok(None), |it| serde_json::from_str(&it))?;
     let socket = std::os::unix::net::UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
     if socket.local_addr().is_err() {
         return Err(io::Error::other("workers are started by a node, not by hand"));

@@ -414,6 +414,7 @@ impl<'a> Draft<'a> {
             no_logs: Default::default(),
             is_migrated: true,
             unzoned: None,
+            gave_up_lines: None,
         };
         let retained_from = state.bound_at(self.snapshot.credible(added_at.min(self.now)));
         Ok(Change::PutSource(Box::new(self.with_parents_past(SourceState { retained_from, ..state }))))

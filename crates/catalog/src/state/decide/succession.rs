@@ -1,12 +1,13 @@
 //! Moves lines between entries as a commit's files succeed others, and refuses a commit that would drop one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use spoor_model::{FileRef, Overwrites, SegmentId, SourceId, Tag, TimeRange};
 
 use super::files::{Replacement, memory};
 use super::watched::{is_behind_fence, knew_hunts, only_moves};
 use super::{DROPS_A_LINE, Draft, Stop, require};
+use crate::SEVENTH;
 use crate::state::alert_lists;
 use crate::state::rows::Row;
 use crate::state::succession::{ALERT_BATCHES_OF_A_REST, Original, Rest, Share, Take, displaced_key};
@@ -275,6 +276,16 @@ impl Draft<'_> {
             require(may_go, DROPS_A_LINE)?;
             entries.hidden.push(old);
         }
+        self.note_givers(files)?;
         Ok(entries)
+    }
+
+    fn note_givers(&mut self, files: &[PublishedFile]) -> Result<(), Stop> {
+        let pairs =
+            files.iter().flat_map(|new| takes_of(new).iter().map(|take| (take.source, new.file.source)));
+        let givers = pairs.filter(|(from, to)| from != to && self.format >= SEVENTH).map(|(from, _)| from);
+        BTreeSet::from_iter(givers)
+            .into_iter()
+            .try_for_each(|id| self.change_source(id, |state, seq| state.gave_up_lines = Some(seq)))
     }
 }

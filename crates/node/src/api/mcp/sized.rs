@@ -7,7 +7,9 @@ use spoor_search::{GapCode, Summary};
 const RESULT_BYTES_MAX: usize = 24 << 10;
 const TEXT_BYTES_MAX: usize = 4 << 10;
 const ELEMENTS_MAX: usize = 100;
-/// Of both.
+/// Of all the names of an object that has to be cut.
+const NAME_BYTES_MAX: usize = 16 << 10;
+/// Of those three.
 const HALVINGS_MAX: u32 = 7;
 /// Of gaps, and of warnings. There may be some for each source.
 const REMARKS_MAX: usize = 20;
@@ -32,12 +34,16 @@ impl SizedAnswer {
     pub fn add(&mut self, list: &str, whole: Value) -> bool {
         let (mut result, mut shortened) = (Value::Null, 0);
         // The first result is cut further if need be, or no answer could show it or page past it.
-        for halvings in 0..if self.bytes == 0 { HALVINGS_MAX } else { 1 } {
+        for halvings in 0..=if self.bytes == 0 { HALVINGS_MAX } else { 0 } {
             result = whole.clone();
             shortened = shorten(&mut result, halvings);
             if result.to_string().len() <= RESULT_BYTES_MAX {
                 break;
             }
+        }
+        if self.bytes == 0 && result.to_string().len() > RESULT_BYTES_MAX {
+            (result, shortened) =
+                (json!({ "[cut]": format!("[cut: {} bytes]", whole.to_string().len()) }), 1);
         }
         self.bytes += result.to_string().len();
         if self.bytes > RESULT_BYTES_MAX {
@@ -143,7 +149,16 @@ fn shorten(value: &mut Value, halvings: u32) -> usize {
             elements.extend((dropped > 0).then(|| json!(format!("[cut: {dropped} more values]"))));
             elements.iter_mut().map(shorten).sum::<usize>() + usize::from(dropped > 0)
         }
-        Value::Object(members) => members.values_mut().map(shorten).sum(),
+        Value::Object(members) => {
+            let (all, mut room) =
+                (members.len(), if halvings == 0 { usize::MAX } else { NAME_BYTES_MAX >> halvings });
+            members.retain(|name, _| room.checked_sub(name.len() + 1).inspect(|left| room = *left).is_some());
+            let (dropped, cut) = (all - members.len(), members.values_mut().map(shorten).sum::<usize>());
+            members.extend(
+                (dropped > 0).then(|| ("[cut]".into(), json!(format!("[cut: {dropped} more fields]")))),
+            );
+            cut + usize::from(dropped > 0)
+        }
         _ => 0,
     }
 }
@@ -172,9 +187,21 @@ mod tests {
 
     #[test]
     fn a_first_result_is_cut_until_it_fits() {
-        let mut answer = SizedAnswer::default();
-        assert!(answer.add("results", json!({ "values": vec!["\u{1}".repeat(5000); 200] })));
-        let answer = answer.finish();
-        assert!(answer["status"] == "cut" && answer["results"].to_string().len() <= RESULT_BYTES_MAX + 2);
+        let object = |width: usize, value: Value| {
+            Value::from_iter((0..width).map(|it| (it.to_string(), value.clone())))
+        };
+        let deep = (0..3).fold(json!(1), |inner, _| object(30, inner));
+        for (value, keeps_the_rest) in [
+            (json!(vec!["\u{1}".repeat(5000); 200]), true),
+            (object(9_000, json!(1)), true),
+            (json!({ "k".repeat(50_000): 1 }), true),
+            (deep, false),
+        ] {
+            let mut answer = SizedAnswer::default();
+            assert!(answer.add("results", json!({ "values": value, "user": "ann" })));
+            let answer = answer.finish();
+            assert!(answer["status"] == "cut" && answer["results"].to_string().len() <= RESULT_BYTES_MAX + 2);
+            assert_eq!(answer["results"][0]["user"] == "ann", keeps_the_rest);
+        }
     }
 }
