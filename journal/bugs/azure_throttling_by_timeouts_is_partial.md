@@ -4,8 +4,8 @@
 
 **How it showed.** An Azure account at its limit answers 500 OperationTimedOut, which Microsoft's "Scalability and performance targets for Blob storage" names beside 503 ServerBusy. Spoor does not slow down for it, and a hunt is partial though the account answers 10 reads every second (P69: throttling costs time, not lines). In the control the same limit is answered with 503 ServerBusy.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: store/src/s3/refusal.rs:141-147: only ServerBusy is Throttled, and 500 OperationTimedOut is an ordinary failure with eight tries.
+**Cause.** Only `ServerBusy` counted as Azure's throttling, so a 500 `OperationTimedOut` got eight tries at full speed.
 
-**It stands.** No fix has been tried.
+**Fix.** It counts as throttling. One blob that always gives it is still given up, as [any object that is always refused](object_that_is_always_throttled.md).
 
-**Test.** `known_issue_azure_throttling_by_timeouts_is_partial`, which is expected to fail.
+**Test.** `azures_timeout_at_its_limit_is_throttling`.

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::queue::{Queue, Rank};
+use crate::refusals::{FirstTries, Refusals};
 
 /// So long's worth of requests may go at once.
 const BURST_SECONDS: f64 = 0.064;
@@ -107,6 +108,7 @@ struct State {
     refused_in_a_row: u32,
     /// How often the rate has been cut at once.
     cuts: u64,
+    first_tries: FirstTries,
 }
 
 /// A request that waits, or is under way.
@@ -132,6 +134,7 @@ impl Pacer {
             trust: 0,
             refused_in_a_row: 0,
             cuts: 0,
+            first_tries: FirstTries::default(),
         }))
     }
 
@@ -162,8 +165,19 @@ impl Pacer {
 }
 
 impl Turn<'_> {
-    pub fn end(self, reply: Reply) {
-        self.pacer.0.lock().hear(self.cuts, reply, Instant::now());
+    pub fn end(self, reply: Reply, refusals: &mut Refusals) {
+        let (mut state, now) = (self.pacer.0.lock(), Instant::now());
+        let is_refused = matches!(reply, Reply::Throttled | Reply::Busy);
+        if refusals.count == 0 && reply != Reply::Failed {
+            state.first_tries.refused += u64::from(is_refused);
+            state.first_tries.answered += u64::from(!is_refused);
+        }
+        if is_refused {
+            refusals.note(state.first_tries, now);
+        }
+        // One object must not lower the rate for all others.
+        let reply = if is_refused && refusals.are_the_only_ones() { Reply::Failed } else { reply };
+        state.hear(self.cuts, reply, now);
     }
 }
 

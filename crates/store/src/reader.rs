@@ -17,8 +17,8 @@ use crate::s3::{Ranges, Reply, causes};
 use crate::traffic::{Traffic, persist, ranges_of};
 use crate::window::Room;
 use crate::{
-    Abilities, Hedger, Priority, RangeCache, ReadCounters, ReadTotals, Refusal, RefusalKind, Store, Window,
-    sent_once,
+    Abilities, FailedRead, Hedger, Priority, RangeCache, ReadCounters, ReadTotals, Refusal, RefusalKind,
+    Store, Window, sent_once,
 };
 
 /// Some of an object, and the version that it came from.
@@ -93,6 +93,7 @@ pub struct Reader {
     counters: Arc<ReadCounters>,
     window: Option<Arc<Window>>,
     cache: Option<Arc<RangeCache>>,
+    names_failures: bool,
 }
 
 /// A reader with a hedger and counters of its own.
@@ -115,6 +116,7 @@ impl Reader {
             counters,
             window: None,
             cache: None,
+            names_failures: false,
         }
     }
 
@@ -139,6 +141,11 @@ impl Reader {
     /// Only for a store whose objects never change.
     pub fn remembering(self, cache: Option<Arc<RangeCache>>) -> Self {
         Self { cache, ..self }
+    }
+
+    /// The error of a range then names it as a [`FailedRead`].
+    pub fn naming_failures(self) -> Self {
+        Self { names_failures: true, ..self }
     }
 
     pub fn counted_by(self, counters: Arc<ReadCounters>) -> Self {
@@ -170,7 +177,12 @@ impl Reader {
         if let Some(known) = self.cache.as_ref().and_then(|cache| cache.get(path, &range)) {
             return Ok(known);
         }
-        let body = self.range_and_version(path, range.clone(), if_match).await?.bytes;
+        let body = match self.range_and_version(path, range.clone(), if_match).await {
+            Err(error) if self.names_failures => {
+                return Err(FailedRead { path: path.clone(), range }.name_in(error));
+            }
+            read => read?.bytes,
+        };
         if let Some(cache) = &self.cache {
             cache.keep(path, range, &body);
         }

@@ -7,6 +7,9 @@ use tokio::time::{Instant, sleep};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const GROWTH: f64 = 2.5;
+/// A try that has taken so long counts as several, or a request that hangs would be waited for eight times over.
+const LONG_TRY: Duration = Duration::from_secs(30);
+const TRIES_PER_LONG_TRY: u32 = 3;
 
 /// The second try follows at once, since a lone failure is mostly chance and a hunt waits for it. After that
 /// pauses grow, and each is drawn from the upper half of its range, so that those who failed together part.
@@ -45,11 +48,14 @@ impl Retry {
     ) -> Result<T, E> {
         let (started, mut pause, mut tries_left) = (Instant::now(), Duration::ZERO, self.tries);
         loop {
-            match attempt().await {
+            let began = Instant::now();
+            let outcome = attempt().await;
+            let tries = if began.elapsed() < LONG_TRY { 1 } else { TRIES_PER_LONG_TRY };
+            match outcome {
                 Ok(value) => return Ok(value),
                 Err(error) => match judge(&error) {
                     Again::Regardless => {}
-                    Again::Yes if tries_left > 1 => tries_left -= 1,
+                    Again::Yes if tries_left > tries => tries_left -= tries,
                     _ => return Err(error),
                 },
             }
@@ -87,6 +93,7 @@ mod tests {
         assert_eq!(times_of_tries(0, &[Again::No]).await, [0]);
         assert_eq!(times_of_tries(0, &[Again::Yes, Again::No]).await, [0, 0]);
         assert_eq!(times_of_tries(0, &[Again::Regardless; 20]).await.len(), 28);
+        assert_eq!(times_of_tries(30_000, &[]).await.len(), 3);
         let ends = futures::future::join_all((0..20).map(|latency| times_of_tries(latency, &[]))).await;
         assert!(
             ends.iter().all(|times| times.len() == 8 && times[1] < 32 && (1_300..2_800).contains(&times[7]))

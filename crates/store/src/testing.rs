@@ -16,8 +16,9 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result,
 };
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -58,6 +59,8 @@ pub struct Faults {
     /// Writes get a receipt, and none is applied.
     pub swallows_writes: bool,
     pub broken: Option<Broken>,
+    /// Reads of a range fail if it holds this byte.
+    pub rotten_byte: Option<u64>,
 }
 
 /// Requests of one kind that never work, as under a wrong role or behind a firewall.
@@ -267,6 +270,12 @@ impl ObjectStore for FaultyStore {
             return Err(Error::NotFound { path: location.to_string(), source: "injected".into() });
         }
         self.admit(Verb::Get, Some(location)).await?;
+        if let (Some(GetRange::Bounded(range)), Some(byte)) =
+            (&options.range, self.state.lock().0.rotten_byte)
+            && range.contains(&byte)
+        {
+            return Err(Error::Generic { store: "faulty", source: "injected rot".into() });
+        }
         let has_body = !options.head;
         let mut reply = self.read(self.inner.get_opts(location, options)).await?;
         if has_body && self.must_flip(Verb::Get, location) {

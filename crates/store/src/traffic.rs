@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use object_store::{Error, Extensions, ObjectStore};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::pace::{Pacer, Reply, Temper};
 use crate::queue::Rank;
+use crate::refusals::Refusals;
 use crate::s3::{Pools, Ranges, Refusal, RefusalKind};
 use crate::writer::UploadHedgers;
 use crate::{Again, Priority, Retry, Store};
@@ -101,13 +102,15 @@ impl Traffic {
     }
 }
 
-/// Sends each try in its turn. Being throttled uses up no tries while the bucket answers anything at all.
+/// Sends each try in its turn. Being throttled uses up no tries while the bucket answers anything at all, unless it
+/// answers all but this.
 pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
     pacer: Option<&Pacer>,
     rank: Rank,
     held: &Held,
     attempt: impl Fn() -> F,
 ) -> Result<T, Error> {
+    let refusals = Mutex::new(Refusals::default());
     let in_turn = || async {
         let Some(pacer) = pacer else { return attempt().await };
         let waiting = held.clone();
@@ -115,16 +118,18 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
             pacer.turn(rank).await.ok_or_else(|| Refusal::passing("the bucket has stopped answering"))?;
         drop(waiting);
         let result = attempt().await;
-        turn.end(match result.as_ref().err().map(RefusalKind::of) {
+        let reply = match result.as_ref().err().map(RefusalKind::of) {
             Some(RefusalKind::Throttled) => Reply::Throttled,
             Some(RefusalKind::Busy) => Reply::Busy,
             Some(RefusalKind::Passing) => Reply::Failed,
             _ => Reply::Answered,
-        });
+        };
+        turn.end(reply, &mut refusals.lock());
         result
     };
     let mut throttled = None;
     let judge = |error: &Error| match RefusalKind::of(error) {
+        RefusalKind::Throttled | RefusalKind::Busy if refusals.lock().are_no_chance() => Again::No,
         RefusalKind::Throttled | RefusalKind::Busy if pacer.is_some_and(|pacer| !pacer.is_down()) => {
             throttled.get_or_insert_with(|| held.clone());
             Again::Regardless
@@ -141,7 +146,6 @@ mod tests {
 
     use futures::future::join_all;
     use futures::{FutureExt, StreamExt, stream};
-    use parking_lot::Mutex;
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
     use tokio::time::{Instant, sleep, timeout};
@@ -384,6 +388,33 @@ mod tests {
             let bucket = Bucket { stray_refusals: 1.0, ..Bucket::new(1e9) };
             assert_eq!(timeout(Duration::from_secs(30), bucket.read(priority, 64)).await, Ok(64));
             assert!(bucket.state.lock().1 < 250, "{}", bucket.state.lock().1);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reads_of_an_object_that_is_always_refused_end_and_do_not_slow_the_others() {
+        for (refusal, reads) in
+            [RefusalKind::Throttled, RefusalKind::Busy].into_iter().flat_map(|it| [(it, 1), (it, 30)])
+        {
+            let (sound, bad) =
+                (Bucket::new(1e9), Bucket { stray_refusals: 1.0, refusal, ..Bucket::new(1e9) });
+            let (traffic, held) = (Traffic::of_a_bucket(), Held::default());
+            let read =
+                |bucket| Bucket::read_one(bucket, &traffic, Priority::Normal, Rank::OUTSIDE_HUNTS, &held);
+            let others = async {
+                loop {
+                    read(&sound).await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let bad_reads = timeout(Duration::from_secs(60), join_all((0..reads).map(|_| read(&bad))));
+            let ended = tokio::select! { ended = bad_reads => ended, () = others => unreachable!() };
+            assert!(
+                ended.is_ok_and(|all| all.iter().all(Result::is_err)),
+                "{refusal:?}, {reads}: {:?}",
+                sound.admitted
+            );
+            assert!(sound.admitted.load(Relaxed) > 100, "{refusal:?}, {reads}: {:?}", sound.admitted);
         }
     }
 

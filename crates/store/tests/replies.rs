@@ -449,6 +449,29 @@ async fn an_old_version_is_asked_for_by_its_id_and_only_an_outage_leaves_its_fat
 }
 
 #[tokio::test]
+async fn an_object_with_any_number_of_items_of_metadata_is_read() {
+    let metadata = String::from_iter((0..3_000).map(|n| format!("x-amz-meta-{n:x}: 1\r\n")));
+    let answer = move |request: &str| match header(request, "range") {
+        Some(_) => (206, format!("{metadata}{OBJECT}Content-Range: bytes 0-0/1\r\n"), "x"),
+        None => (200, format!("{metadata}{OBJECT}"), "x"),
+    };
+    let (store, path) = (store_at("s3://b", answer).await, object_path("a"));
+    assert_eq!(store.head(&path).await.unwrap().size, 1);
+    assert_eq!(Reader::from(store).range(&path, 0..1, None).await.unwrap(), "x");
+}
+
+#[tokio::test]
+async fn azures_timeout_at_its_limit_is_throttling() {
+    let store =
+        store_at("s3://b", |_| (500, String::new(), "<Error><Code>OperationTimedOut</Code></Error>")).await;
+    let once = object_store::GetOptions { extensions: spoor_store::sent_once(), ..Default::default() };
+    assert_eq!(
+        RefusalKind::of(&store.get_opts(&object_path("a"), once).await.unwrap_err()),
+        RefusalKind::Throttled
+    );
+}
+
+#[tokio::test]
 async fn only_the_stores_word_about_an_object_is_a_denial() {
     let check = async |(status, body, is_denial): (u16, &'static str, bool)| {
         let (store, path) =

@@ -20,6 +20,8 @@ use super::renewed::Renewed;
 
 pub(super) const AGENT: &str = concat!("spoor/", env!("CARGO_PKG_VERSION"));
 pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Each item of an object's metadata is one, and the clouds allow it 8 KiB.
+const HEADERS_MAX: usize = 4_200;
 /// S3 closes them sooner, but other stores do not.
 pub(super) const CONNECTION_IDLE_FOR: Duration = Duration::from_secs(30);
 /// S3's records last five seconds, and so does the first half of this.
@@ -86,6 +88,7 @@ pub fn http_client(url: &str, timeout: Duration) -> HttpClient {
         .redirect(reqwest::redirect::Policy::none())
         .user_agent(AGENT)
         .http1_only()
+        .http1_max_headers(HEADERS_MAX)
         .connect_timeout(CONNECT_TIMEOUT)
         .pool_idle_timeout(CONNECTION_IDLE_FOR)
         .timeout(timeout);

@@ -175,6 +175,10 @@ impl Grants {
         self.renewed.get(fetch).await
     }
 
+    pub fn doubt(&self) {
+        self.renewed.doubt();
+    }
+
     pub fn discard(&self) {
         self.renewed.discard();
     }
@@ -226,6 +230,8 @@ impl Cloud {
         grant.clock.learn_from_refusal(reply, grant.clock.now());
         if SESSION_ENDED.iter().any(|code| text.contains(code)) {
             self.grants(Provider::Aws, access).discard();
+        } else if reply.status.is_client_error() {
+            self.grants(Provider::Aws, access).doubt();
         }
     }
 

@@ -10,7 +10,8 @@ use http::{HeaderName, HeaderValue, Method, StatusCode};
 use httparse::{ParserConfig, Status};
 use object_store::client::HttpRequest;
 
-const HEADERS_MAX: usize = 128;
+/// An object's metadata can bring any number more, and only their bytes are limited.
+const USUAL_HEADERS: usize = 128;
 /// A session token alone is over a kilobyte.
 const USUAL_REQUEST_BYTES: usize = 2 << 10;
 
@@ -75,9 +76,14 @@ impl ReplyHead {
         if received.is_empty() {
             return Ok(None);
         }
-        let (mut room, mut parsed) = ([MaybeUninit::uninit(); HEADERS_MAX], httparse::Response::new(&mut []));
-        let outcome =
-            ParserConfig::default().parse_response_with_uninit_headers(&mut parsed, received, &mut room);
+        let (mut room, mut parsed) =
+            ([MaybeUninit::uninit(); USUAL_HEADERS], httparse::Response::new(&mut []));
+        let (parser, mut more_room) = (ParserConfig::default(), Vec::new());
+        let mut outcome = parser.parse_response_with_uninit_headers(&mut parsed, received, &mut room);
+        if outcome == Err(httparse::Error::TooManyHeaders) {
+            more_room.resize(received.iter().filter(|&&byte| byte == b'\n').count(), MaybeUninit::uninit());
+            outcome = parser.parse_response_with_uninit_headers(&mut parsed, received, &mut more_room);
+        }
         let Status::Complete(length) = outcome.map_err(malformed)? else { return Ok(None) };
         let place = |part: &[u8]| {
             let start = part.as_ptr().addr() - received.as_ptr().addr();
@@ -111,11 +117,14 @@ impl ReplyHead {
     pub fn with_body<B>(self, body: B) -> io::Result<http::Response<B>> {
         let (mut reply, text) = (http::Response::new(body), Bytes::copy_from_slice(&self.text));
         *reply.status_mut() = self.status;
-        reply.headers_mut().reserve(self.headers.len());
+        reply.headers_mut().try_reserve(self.headers.len()).map_err(malformed)?;
         for [name, value] in self.headers {
             let (name, value) =
                 (HeaderName::from_bytes(&text[name]), HeaderValue::from_maybe_shared(text.slice(value)));
-            reply.headers_mut().append(name.map_err(malformed)?, value.map_err(malformed)?);
+            reply
+                .headers_mut()
+                .try_append(name.map_err(malformed)?, value.map_err(malformed)?)
+                .map_err(malformed)?;
         }
         Ok(reply)
     }

@@ -135,10 +135,17 @@ impl Complaint {
             )
     }
 
+    /// A session that has been revoked is denied as if its role lacked the permission.
+    pub fn may_blame_the_session(&self) -> bool {
+        matches!(self.kind(), RefusalKind::Lasting | RefusalKind::Misconfigured)
+    }
+
     /// KMS's quota shows as a 400. So do a disabled key and a wrong region, which last.
     fn kind(&self) -> RefusalKind {
         match (self.status.as_u16(), &*self.code) {
-            (429, _) | (_, "RequestLimitExceeded" | "ServerBusy") => RefusalKind::Throttled,
+            (429, _) | (_, "RequestLimitExceeded") => RefusalKind::Throttled,
+            // An Azure account at its limit gives either.
+            (_, "ServerBusy" | "OperationTimedOut") => RefusalKind::Throttled,
             (_, code) if code.starts_with("SlowDown") || code.contains("Throttl") => RefusalKind::Throttled,
             (503, _) => RefusalKind::Busy,
             (_, "InvalidObjectState" | "BlobArchived" | "BlobBeingRehydrated") => RefusalKind::Archived,

@@ -12,6 +12,8 @@ use super::Refusal;
 
 /// However many requests fail, there is no more than one fetch in this time.
 const REST: Duration = Duration::from_secs(1);
+/// Some denials last, and must not have a value fetched for each.
+const DOUBTED_AFTER: Duration = Duration::from_secs(20);
 
 /// With how long it is good for.
 pub(crate) type Fetched<T> = Result<(T, Duration), Refusal>;
@@ -30,6 +32,7 @@ struct Lease<T> {
     value: Arc<T>,
     from: Instant,
     good_for: Duration,
+    is_doubted: bool,
 }
 
 impl<T> Default for Renewed<T> {
@@ -52,7 +55,10 @@ impl<T: Send + Sync + 'static> Renewed<T> {
     {
         let fetching = {
             let (mut state, now) = (self.0.lock(), Instant::now());
-            let is_due = state.lease.as_ref().is_none_or(|lease| now >= lease.from + lease.good_for / 2);
+            let is_due = state
+                .lease
+                .as_ref()
+                .is_none_or(|lease| lease.is_doubted || now >= lease.from + lease.good_for / 2);
             let has_rested = state.failure.as_ref().is_none_or(|(_, at)| now >= *at + REST);
             if is_due && has_rested && state.fetching.is_none() {
                 state.fetching = Some(self.start(fetch(std::mem::take(&mut state.is_discarded))));
@@ -81,8 +87,13 @@ impl<T: Send + Sync + 'static> Renewed<T> {
             let mut state = state.lock();
             (state.fetching, state.failure) = (None, None);
             match fetched {
-                Ok((value, good_for)) => state.lease = Some(Lease { value: Arc::new(value), from, good_for }),
-                Err(refusal) => state.failure = Some((refusal, Instant::now())),
+                Ok((value, good_for)) => {
+                    state.lease = Some(Lease { value: Arc::new(value), from, good_for, is_doubted: false })
+                }
+                Err(refusal) => {
+                    state.failure = Some((refusal, Instant::now()));
+                    state.lease.iter_mut().for_each(|lease| lease.is_doubted = false);
+                }
             }
         });
         let state = Arc::downgrade(&self.0);
@@ -90,6 +101,15 @@ impl<T: Send + Sync + 'static> Renewed<T> {
             state.upgrade().filter(|_| ended.is_err()).inspect(|state| state.lock().fetching = None);
         };
         task.map(lost_with_its_runtime).boxed().shared()
+    }
+
+    /// For a value that may have been revoked, which looks like any denial. It serves until the next has come.
+    pub fn doubt(&self) {
+        self.0
+            .lock()
+            .lease
+            .iter_mut()
+            .for_each(|lease| lease.is_doubted |= lease.from.elapsed() >= DOUBTED_AFTER);
     }
 
     /// For a value that was refused before its time.
@@ -138,5 +158,10 @@ mod tests {
         assert_eq!(hundred_ask(2, true).await, (Some(5), 5));
         renewed.discard();
         assert_eq!(hundred_ask(0, true).await, (Some(6), 6));
+        renewed.doubt();
+        assert_eq!(hundred_ask(20, true).await, (Some(6), 6));
+        renewed.doubt();
+        assert_eq!(hundred_ask(0, true).await, (Some(6), 7));
+        assert_eq!(hundred_ask(1, true).await, (Some(7), 7));
     }
 }

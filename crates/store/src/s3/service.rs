@@ -247,6 +247,11 @@ fn lists(request: &HttpRequest, what: &str) -> bool {
     request.method() == Method::GET && request.uri().query().is_some_and(|query| query.starts_with(what))
 }
 
+/// Many roles lack the permission for it.
+fn is_optional(request: &HttpRequest) -> bool {
+    lists(request, "uploads=") || lists(request, "versions=") || names_a_version(request)
+}
+
 /// The library takes any XML, such as a gateway's page, for a listing of nothing.
 pub(super) fn holds_a_listing(body: &[u8]) -> bool {
     has_root(body, &["ListBucketResult", "ListObjectsV2Result", "EnumerationResults"])
@@ -458,6 +463,8 @@ impl Service {
                 None => {
                     if complaint.blames_the_token() {
                         self.grants.discard();
+                    } else if complaint.may_blame_the_session() && !is_optional(request) {
+                        self.grants.doubt();
                     }
                     return Err(match self.grants.provider {
                         Provider::Aws => complaint.refusal(&self.deed(request, grant)),
