@@ -17,6 +17,7 @@ mod router_drafts;
 pub mod router_policy;
 mod slots;
 mod task;
+mod unreadable;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -26,7 +27,7 @@ use std::time::Duration;
 use spoor_catalog::{Catalog, Snapshot};
 use spoor_model::{Environment, Timestamp};
 use spoor_net::{Services, Transport};
-use spoor_store::{StorageClasses, Store};
+use spoor_store::{Priority, Reader, StorageClasses, Store};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -85,7 +86,7 @@ impl Config {
 
     /// Work under way counts too, since its inputs are still as they were.
     pub fn debt(&self, snapshot: &Snapshot, format: u16, now: Timestamp) -> Debt {
-        let merges = self.policy.plan_snapshot(snapshot, |_| false, now);
+        let merges = self.policy.plan_snapshot(snapshot, |_| false, &BTreeSet::new(), now);
         let routings = self.routers.plan_snapshot(snapshot, format, |_| false, now);
         let due =
             merges.iter().map(|merge| &merge.inputs).chain(routings.iter().map(|routing| &routing.members));
@@ -104,6 +105,7 @@ struct Context {
     environment: Environment,
     config: Config,
     slots: slots::Slots,
+    unreadable: unreadable::Unreadable,
 }
 
 /// Runs until it is dropped.
@@ -120,19 +122,24 @@ impl Upkeep {
         environment: Environment,
         config: Config,
     ) -> Self {
-        let context =
-            Arc::new(Context { catalog, store, transport, environment, config, slots: Default::default() });
+        let (slots, unreadable) = Default::default();
+        let context = Arc::new(Context { catalog, store, transport, environment, config, slots, unreadable });
         task::register::<task::MergeTask>(&context, services);
         task::register::<task::RouterTask>(&context, services);
         task::register::<spoor_segment::WideTask>(&context, services);
         let mut duties = JoinSet::new();
         duties.spawn(context.clone().keep_running(planner::REGISTER, merger::run));
         duties.spawn(context.clone().keep_running(planner::REGISTER, router_builder::run));
+        duties.spawn(context.clone().keep_running(planner::REGISTER, unreadable::run));
         duties.spawn(context.clone().keep_running("retention", retention::run));
         duties.spawn(context.clone().keep_running(mover::DUTY, mover::run));
         duties.spawn(context.keep_running("collector", collector::run));
         Self { _duties: duties }
     }
+}
+
+fn reader_of(index: &Store) -> Reader {
+    Reader::from(index.clone()).with_priority(Priority::Background).naming_failures()
 }
 
 impl Context {

@@ -1,6 +1,6 @@
 //! Carries out the policy's merges, spreading each one's tasks over the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,13 +11,13 @@ use futures::stream::FuturesUnordered;
 use spoor_catalog::{Command, Snapshot};
 use spoor_model::{SegmentId, Timestamp};
 use spoor_segment::{MergeInput, MergePlan};
-use spoor_store::{Priority, Reader};
+use tokio::time::Instant;
 
 use crate::planner::{self, Role};
 use crate::policy::{Merge, retained_from};
 use crate::slots::{self, Lane};
 use crate::task::{self, MergeTask};
-use crate::{Context, failure};
+use crate::{Context, failure, reader_of};
 
 const PLAN_INTERVAL: Duration = Duration::from_millis(500);
 /// Each task reads from every input and writes an object of its own, so tasks are kept few and large.
@@ -26,16 +26,18 @@ const TASK_BYTES_MIN: u64 = 48 << 20;
 
 pub(crate) async fn run(context: Arc<Context>) {
     let (mut running, mut busy) = (FuturesUnordered::new(), BTreeSet::<SegmentId>::new());
-    let mut running_in_lane = [0; 2];
+    // The inputs of a merge that failed take no slot while they rest, so others get their turn.
+    let (mut running_in_lane, mut resting) = ([0; 2], BTreeMap::<SegmentId, Instant>::new());
     let mut ticks = tokio::time::interval(PLAN_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         tokio::select! {
             biased;
-            Some((merge, lane)) = running.next() => {
+            Some((merge, lane, rest)) = running.next() => {
                 let (Merge { inputs, .. }, lane): (Merge, Lane) = (merge, lane);
                 running_in_lane[lane as usize] -= 1;
                 inputs.iter().for_each(|input| _ = busy.remove(input));
+                resting.extend(inputs.into_iter().map(|input| (input, Instant::now() + rest)));
                 if running_in_lane[lane as usize] > 0 {
                     continue;
                 }
@@ -51,9 +53,11 @@ pub(crate) async fn run(context: Arc<Context>) {
             continue;
         }
         let snapshot = context.catalog.latest();
+        resting.retain(|_, until| Instant::now() < *until);
         let merges = context.config.policy.plan_snapshot(
             &snapshot,
-            |id| busy.contains(&id),
+            |id| busy.contains(&id) || resting.contains_key(&id),
+            &context.unreadable.ids(),
             context.environment.now(),
         );
         if merges.is_empty() || (role == Role::Successor && !planner::claim(&context.catalog).await) {
@@ -82,13 +86,15 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    async fn run(self) -> (Merge, Lane) {
+    /// Also gives how long its inputs must rest.
+    async fn run(self) -> (Merge, Lane, Duration) {
+        let mut rest = Duration::ZERO;
         if let Err(error) = self.merge_and_commit().await {
             tracing::warn!(inputs = self.merge.inputs.len(), error = format!("{error:#}"), "a merge failed");
             let inputs: Vec<_> = self.inputs().map(|input| input.meta.clone()).collect();
-            failure::report_and_pause(self.context, &inputs, &error).await;
+            rest = failure::report(self.context, &inputs, &[], &error).await;
         }
-        (self.merge, self.lane)
+        (self.merge, self.lane, rest)
     }
 
     fn inputs(&self) -> impl Iterator<Item = &spoor_catalog::Segment> {
@@ -109,7 +115,7 @@ impl Job<'_> {
             .map(|source| (source, retained_from(&self.snapshot, source)))
             .filter(|(_, bound)| *bound > Timestamp::MIN)
             .collect();
-        let reader = Reader::from(self.context.store.clone()).with_priority(Priority::Background);
+        let reader = reader_of(&self.context.store);
         let plan = MergePlan::new(&reader, inputs, &expired, self.task_bytes(), self.snapshot.seq()).await?;
         let (plan, series) = (Arc::new(plan), self.context.environment.random());
         let run = |task| task::run(self.context, self.lane, MergeTask { plan: plan.clone(), task, series });

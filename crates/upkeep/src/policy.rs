@@ -160,9 +160,12 @@ impl Policy {
         &self,
         snapshot: &Snapshot,
         busy: impl Fn(SegmentId) -> bool,
+        unreadable: &BTreeSet<SegmentId>,
         now: Timestamp,
     ) -> Vec<Merge> {
-        let free = snapshot.segments().filter(|segment| segment.damaged.is_none() && !busy(segment.meta.id));
+        let sound =
+            snapshot.segments().filter(|it| it.damaged.is_none() && !unreadable.contains(&it.meta.id));
+        let free = sound.filter(|segment| !busy(segment.meta.id));
         let (erased, candidates): (Vec<_>, Vec<_>) =
             free.map(|segment| Candidate::of(segment, snapshot)).partition(|it| it.must_be_purged(snapshot));
         let idle = !snapshot.segments().any(|segment| busy(segment.meta.id));

@@ -48,7 +48,9 @@ pub(crate) async fn run(context: Arc<Context>) {
         }
         // After the snapshot, so that it is at least that of any segment.
         let format = context.catalog.format();
-        let routings = context.config.routers.plan_snapshot(&snapshot, format, |id| busy.contains(&id), now);
+        let unreadable = context.unreadable.ids();
+        let is_taken = |id| busy.contains(&id) || unreadable.contains(&id);
+        let routings = context.config.routers.plan_snapshot(&snapshot, format, is_taken, now);
         if routings.is_empty() || (role == Role::Successor && !planner::claim(&context.catalog).await) {
             continue;
         }
@@ -101,7 +103,7 @@ async fn carry_out(context: &Context, snapshot: Arc<Snapshot>, format: u16, rout
             {
                 tracing::warn!(router = %router.id(), %object, "a router is damaged, and will be mended or built again");
             }
-            failure::report_and_pause(context, &to_read, &error).await;
+            tokio::time::sleep(failure::report(context, &to_read, &replaced, &error).await).await;
         }
     }
     routing

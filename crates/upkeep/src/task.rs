@@ -3,20 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use futures::{StreamExt, stream};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use spoor_model::Environment;
 use spoor_net::{NodeAddress, Services, call_stream, serve_stream};
 use spoor_segment::{MergeOutput, MergePlan, RouterPart, RouterPlan, SegmentError, WidePart, WideTask};
-use spoor_store::{Priority, ReadError, Reader};
+use spoor_store::{FailedRead, ReadError, Reader};
 use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::Context;
 use crate::slots::Lane;
+use crate::{Context, reader_of};
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 const SILENCE_MAX: Duration = Duration::from_secs(8);
@@ -104,9 +104,7 @@ pub(crate) fn register<T: Task>(context: &Context, services: &Services) {
     let runtime = context.config.merge_runtime.clone().unwrap_or_else(Handle::current);
     let (store, environment) = (context.store.clone(), context.environment.clone());
     let handler = move |task: T| {
-        let work = AbortOnDropHandle::new(runtime.spawn(
-            task.run(Reader::from(store.clone()).with_priority(Priority::Background), environment.clone()),
-        ));
+        let work = AbortOnDropHandle::new(runtime.spawn(task.run(reader_of(&store), environment.clone())));
         stream::unfold(Some(work), |work| async {
             let mut work = work?;
             Some(match timeout(HEARTBEAT, &mut work).await {
@@ -119,8 +117,9 @@ pub(crate) fn register<T: Task>(context: &Context, services: &Services) {
     services.register(T::SERVICE, serve_stream(handler));
 }
 
-/// Tries other nodes while the fault is a node's or the store's.
+/// Tries other nodes while the fault is a node's or the store's, and not one object's.
 pub(crate) async fn run<T: Task>(context: &Context, lane: Lane, mut task: T) -> anyhow::Result<T::Output> {
+    let mut last_cause = String::new();
     for _ in 0..ATTEMPTS {
         let slot = context.slots.take(&context.catalog, lane, context.environment.random()).await;
         match run_on(context, slot.node(), &task).await {
@@ -128,13 +127,20 @@ pub(crate) async fn run<T: Task>(context: &Context, lane: Lane, mut task: T) -> 
             Err(Failure::Segment(
                 SegmentError::Read(ReadError::Unavailable(cause)) | SegmentError::Write(cause),
             ))
-            | Err(Failure::Node(cause)) => tracing::debug!(node = slot.node(), cause, "a task moves on"),
+            | Err(Failure::Node(cause)) => {
+                let [object, last_object] =
+                    [&cause, &last_cause].map(|it| Some(FailedRead::named_in(it)?.path));
+                ensure!(object.is_none() || object != last_object, cause);
+                tracing::debug!(node = slot.node(), cause, "a task moves on");
+                last_cause = cause;
+            }
             Err(Failure::Segment(error)) => return Err(error.into()),
         }
+        drop(slot);
         task.prepare_to_repeat(&context.environment);
         tokio::time::sleep(PAUSE_AFTER_NODE_FAILURE).await;
     }
-    bail!("one of its tasks failed {ATTEMPTS} times")
+    bail!("one of its tasks failed {ATTEMPTS} times: {last_cause}")
 }
 
 async fn run_on<T: Task>(context: &Context, node: &NodeAddress, task: &T) -> Result<T::Output, Failure> {

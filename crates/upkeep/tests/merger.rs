@@ -22,7 +22,7 @@ use spoor_net::memory::Network;
 use spoor_net::{Services, Transport};
 use spoor_records::{Block, Parser, read_file};
 use spoor_segment::{Builder, Router, build_segment};
-use spoor_store::testing::{Faults, FaultyStore};
+use spoor_store::testing::{Broken, Faults, FaultyStore, Verb};
 use spoor_store::{Cloud, Path, StorageClass, StorageClasses, Store, object_path, put_immutable};
 use spoor_upkeep::cold_storage::{Holding, Setting};
 use spoor_upkeep::policy::Policy;
@@ -186,6 +186,48 @@ async fn the_objects_of_a_merge_of_many_tasks_have_mostly_consecutive_names() {
     let objects = cluster.merged_once(&first.catalog).await;
     let breaks = objects.windows(2).filter(|pair| pair[1].random != pair[0].random.wrapping_add(1)).count();
     assert!(objects.len() > 48 && breaks < objects.len() / 5, "{breaks} of {}", objects.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_cannot_be_read_holds_back_no_merge_or_router_and_joins_them_once_it_can() {
+    for (hangs_for, is_merged) in
+        [None, Some(0), Some(30)].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (cluster, node) = Cluster::with_merge_due().await;
+        node.catalog.commit(cluster.index(SEGMENTS).await).await.unwrap();
+        let bad = node.catalog.latest().segments().next().unwrap().meta.clone();
+        let keys = &*bad.objects[0].key(ObjectKind::Segment).leak();
+        let broken = hangs_for.map(|it| Broken { verb: Verb::Get, keys, after: Duration::from_secs(it) });
+        let faults = Faults { denied_keys: broken.is_none().then_some(keys), broken, ..Faults::default() };
+        let store = FaultyStore::new(cluster.bucket.clone(), 1, faults);
+        let config = if is_merged { Config::default() } else { only_routing() };
+        let (Node { catalog, services, transport }, environment) = (&node, cluster.environment.clone());
+        let _upkeep = Upkeep::start(
+            catalog.clone(),
+            Arc::new(store.clone()),
+            transport.clone(),
+            services,
+            environment,
+            config,
+        );
+        sleep(Duration::from_secs(30 + 14 * hangs_for.unwrap_or(0))).await;
+        let lookups = || {
+            let (snapshot, routers) = (catalog.latest(), routers_in(&catalog.latest()));
+            let is_routed = |id| routers.iter().any(|it| it.members.contains(&id));
+            routers.len() + snapshot.segments().filter(|it| !is_routed(it.meta.id)).count()
+        };
+        assert_eq!(lookups(), 2, "{hangs_for:?}, {is_merged}");
+        store.set_faults(Faults::default());
+        for number in SEGMENTS + 1..2 * SEGMENTS + 1 {
+            catalog.commit(cluster.index(number).await).await.unwrap();
+        }
+        sleep(Duration::from_secs(30)).await;
+        let is_routed = routers_in(&catalog.latest()).iter().any(|it| it.members.contains(&bad.id));
+        assert!(
+            is_routed || catalog.latest().segment(bad.id).is_none() || lookups() <= 3,
+            "{hangs_for:?}, {is_merged}"
+        );
+    }
 }
 
 /// Every segment is final, so none is merged.
