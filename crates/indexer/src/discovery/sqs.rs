@@ -1,4 +1,4 @@
-//! Takes notifications from an SQS queue, and deletes each only once its files are committed.
+//! Takes notifications from an SQS queue, and deletes each only once its files are committed, or noted as waiting.
 //!
 //! A message is hidden from other receivers only briefly, and that is renewed while its files wait. So a node that dies
 //! holds none back for long, and a backlog sends none to a dead-letter queue.
@@ -15,10 +15,10 @@ use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use spoor_model::Access;
-use spoor_store::{Cloud, Refusal, RefusalKind, http_client};
+use spoor_store::{Cloud, Provider, Refusal, RefusalKind, http_client};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinError;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::absences::Absences;
@@ -30,9 +30,14 @@ use crate::notification::{self, Object};
 
 /// Each gets up to ten messages a round trip.
 const RECEIVERS: usize = 4;
-const BATCHES_IN_FLIGHT: usize = 1_000;
-/// So many messages that their source has refused are held, to be tried again. That leaves places for other sources'.
-const REFUSED_IN_FLIGHT: usize = BATCHES_IN_FLIGHT / 2;
+/// Batches that wait can take only some of these places, so that the others are there for sources that are well.
+const BATCHES_IN_FLIGHT: usize = 1_500;
+/// So many wait until their files are committed. The files of further ones are only noted.
+const COMMITTING_IN_FLIGHT: usize = 500;
+/// So many that their source has refused are held, to be tried again.
+const REFUSED_IN_FLIGHT: usize = 500;
+/// A source that takes longer to note some files counts as refusing them.
+const NOTE_PATIENCE: Duration = Duration::from_secs(10);
 /// For so long such messages may hold up a FIFO queue.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(25);
 const LONG_POLL: Duration = Duration::from_secs(20);
@@ -87,6 +92,7 @@ struct Queue {
     client: HttpClient,
     /// False from a change of visibility that was denied until one works.
     can_renew: AtomicBool,
+    places_for_committing: Semaphore,
     places_for_refused: Semaphore,
     refusals: Mutex<Absences>,
 }
@@ -121,6 +127,7 @@ impl Queue {
             access,
             client,
             can_renew: true.into(),
+            places_for_committing: Semaphore::new(COMMITTING_IN_FLIGHT),
             places_for_refused: Semaphore::new(REFUSED_IN_FLIGHT),
             refusals: Mutex::new(Absences::new(REFUSAL_PATIENCE)),
         })
@@ -191,6 +198,17 @@ impl Queue {
 
     fn is_fifo(&self) -> bool {
         self.url.ends_with(".fifo")
+    }
+
+    async fn announce(&self, node: &Node, objects: &[Object]) -> Result<(), Error> {
+        // A FIFO queue holds a group's next messages back until these are deleted, so their files need only be noted.
+        let place = self.places_for_committing.try_acquire().ok().filter(|_| !self.is_fifo());
+        let announced = announce(node, objects, None, Sender::Queue(&self.access), place.is_some());
+        if place.is_some() || self.is_fifo() {
+            return announced.await.map(drop);
+        }
+        let noted = timeout(NOTE_PATIENCE, announced).await;
+        noted.map_err(|_| Error::unavailable("a source is slow to take its messages"))?.map(drop)
     }
 
     /// Deletes those that were understood.
@@ -331,6 +349,13 @@ async fn handle(
     }
 }
 
+/// Any source in S3 may have messages in the queue, whichever names it.
+fn may_be_shared(node: &Node) -> bool {
+    let snapshot = node.catalog.latest();
+    let sources = snapshot.sources().map(|state| &state.source);
+    sources.filter(|it| !it.is_internal() && Provider::of(&it.url) == Some(Provider::Aws)).nth(1).is_some()
+}
+
 /// Deletes each message once its sources have taken it. Receiving one again would count against it, so it is held meanwhile.
 async fn pass_on(
     node: &Node,
@@ -338,30 +363,29 @@ async fn pass_on(
     held: &Mutex<Vec<Message>>,
     health: &Mutex<QueueHealth>,
 ) -> Result<(), String> {
-    // A FIFO queue holds a group's next messages back until these are deleted, so their files need only be noted.
     let (is_fifo, mut messages) = (queue.is_fifo(), held.lock().clone());
     let all = Vec::from_iter(messages.iter().flat_map(|message| message.objects.iter().cloned()));
     while let Err(error) = confirm_sources(node, &all, None).await {
         health.lock().error = Some(error.to_string());
         sleep(PAUSE_AFTER_ERROR).await;
     }
-    let sender = Sender::Queue(&queue.access);
-    if announce(node, &all, None, sender, !is_fifo).await.is_ok() {
+    if queue.announce(node, &all).await.is_ok() {
         return queue.finish(messages).await;
     }
     let mut place = None;
     loop {
-        let answers =
-            join_all(messages.iter().map(|it| announce(node, &it.objects, None, sender, !is_fifo))).await;
+        let answers = join_all(messages.iter().map(|it| queue.announce(node, &it.objects))).await;
         let mut done = Vec::new();
         for (message, answer) in std::mem::take(&mut messages).into_iter().zip(answers) {
             let Err(cause) = answer.map_err(|error| error.to_string()) else {
                 done.push(message);
                 continue;
             };
-            if cause.ends_with(NO_ROOM) {
+            let lacks_room = cause.ends_with(NO_ROOM);
+            if lacks_room && !may_be_shared(node) {
+                // Once all places are taken, the others wait in the queue, where that does not count against them.
                 messages.push(message);
-            } else if !is_fifo {
+            } else if lacks_room || !is_fifo {
                 // One that is let go comes back later.
                 place = place.or_else(|| queue.places_for_refused.try_acquire().ok());
                 messages.extend(place.is_some().then_some(message));

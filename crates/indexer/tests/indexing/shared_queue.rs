@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
+use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use spoor_model::SourceSettings;
@@ -114,6 +115,19 @@ async fn the_messages_of_a_source_that_fails_hold_up_no_others() {
     };
     // A FIFO queue gives no later message of a group until the first is deleted.
     tokio::join!(check("standard", 1_010, "logs/sound"), check("ordered.fifo", 1, "other/0"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn messages_whose_files_wait_hold_up_no_others() {
+    let (cluster, queue) = with_queue("standard", 0).await;
+    cluster.node().indexer.add_source("other", "s3://bucket/other", Default::default()).await.unwrap();
+    for key in (0..1_600).map(|n| format!("other/{n}")) {
+        cluster.bucket.put(&key.as_str().into(), "a line\n".into()).await.unwrap();
+        queue.lock().waiting.push_back(key);
+    }
+    queue.lock().waiting.push_back("logs/sound".into());
+    eventually(async || queue.lock().waiting.is_empty()).await;
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 1_601).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
