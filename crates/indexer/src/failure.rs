@@ -1,11 +1,18 @@
 //! When a file that the ledger holds must be read again.
 
+use std::ops::Range;
+
 use spoor_catalog::{FileEntry, FileFailure, FileOutcome, Kept, Snapshot};
 use spoor_model::{FileVersion, ReadSettings, Reading, Seq, Source};
+use spoor_store::ReadError;
 use xxhash_rust::xxh3::xxh3_64;
 
+/// A refusal may be one node's, or a credential that is being renewed.
+pub(crate) const TROUBLES_UNTIL_FAILED: u8 = 3;
 /// How the cause begins if a file aborts or hangs the process that reads it.
 pub(crate) const CRASHES: &str = "it crashes the indexer";
+/// What stands before and after the first and last of some bytes that the store keeps failing to give.
+const AT_FAULT: [&str; 2] = ["its bytes ", " keep failing while the store serves others: "];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Failure {
@@ -15,6 +22,12 @@ pub(crate) enum Failure {
 }
 
 impl Failure {
+    /// [`bytes_at_fault`] gives the range back.
+    pub fn of_bytes(range: Range<u64>, error: &ReadError) -> Self {
+        let [before, after] = AT_FAULT;
+        Self::Unreadable(format!("{before}{} to {}{after}{error}", range.start, range.end - 1))
+    }
+
     pub fn cause(&self) -> &str {
         let (Self::Unreadable(cause) | Self::Content(cause)) = self;
         cause
@@ -75,6 +88,19 @@ pub(crate) fn need(entry: Option<&FileEntry>, version: &FileVersion, reading: Re
 pub(crate) fn was_unreadable(entry: &FileEntry) -> bool {
     entry.outcome.failure().is_some_and(FileFailure::is_unfetched)
         || entry.facts.kept.as_ref().is_some_and(|kept| kept.may_pass)
+}
+
+/// Where the last attempt failed, if the store gave no lasting reason. Other bytes of the file may be sound, so only
+/// these show that it is mended.
+pub(crate) fn bytes_at_fault(entry: &FileEntry) -> Option<Range<u64>> {
+    let cause =
+        entry.outcome.failure().map(FileFailure::cause).or(entry.facts.kept.as_ref().map(|it| &*it.cause))?;
+    let (first, last) = cause.strip_prefix(AT_FAULT[0])?.split_once(AT_FAULT[1])?.0.split_once(" to ")?;
+    Some(first.parse().ok()?..last.parse::<u64>().ok()? + 1)
+}
+
+pub(crate) fn keeps_failing(entry: &FileEntry, version: &FileVersion) -> bool {
+    bytes_at_fault(entry).is_some() && entry.file.version.same_content(version)
 }
 
 pub(crate) fn has_crashed(entry: &FileEntry) -> bool {

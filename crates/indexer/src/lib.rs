@@ -34,6 +34,7 @@ mod node;
 mod notification;
 mod object_bytes;
 mod only_copies;
+mod patience;
 mod pipeline;
 mod placement;
 mod preview;
@@ -53,6 +54,7 @@ mod timeline;
 mod transitions;
 mod versions;
 mod views;
+mod witness;
 mod writing_order;
 
 pub use config::{Config, OpenSource, Publish};

@@ -67,10 +67,14 @@ pub(crate) async fn run(node: Arc<Node>) {
                 local.filter_map(|it| ledger.snapshot().source(it.file.source)?.totals.last_published).max();
             if due <= began || (published != last.0 && began - last.1 >= LONGEST_BUSY_PAUSE) {
                 last = (published, began);
-                if let Err(error) = search(&node, &ledger, lost, &mut progress).await {
-                    tracing::debug!(%error, "cannot look for objects that were moved yet");
+                match search(&node, &ledger, lost, &mut progress).await {
+                    Ok(()) => (due, pause) = (began + pause, (pause * 2).min(LONGEST_PAUSE)),
+                    // It has shown nothing, so an outage must not lengthen the pause.
+                    Err(error) => {
+                        tracing::debug!(%error, "cannot look for objects that were moved yet");
+                        due = began + LONGEST_BUSY_PAUSE;
+                    }
                 }
-                (due, pause) = (began + pause, (pause * 2).min(LONGEST_PAUSE));
             }
         }
         sleep(SHORTEST_PAUSE.max(began.elapsed() * PAUSE_PER_SEARCH_TIME)).await;

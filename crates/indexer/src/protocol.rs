@@ -293,10 +293,15 @@ pub(crate) struct LeasedFile {
     pub task: Task,
     /// Its indexers keep dying.
     pub suspect: bool,
-    /// How often it was put back with [`Outcome::Trouble`].
+    /// How often it was put back with [`Outcome::Trouble`]. In quarantine, it is counted as its batch needs.
     pub troubles: u8,
     /// The task's version was seen at least this long ago.
     pub known_for: Duration,
     /// The last commit before the dispatcher began.
     pub watched_after: spoor_model::Seq,
+}
+
+/// A job is only as patient as the file among these that has had the least trouble.
+pub(crate) fn fewest_troubles(files: &[LeasedFile]) -> u8 {
+    files.iter().map(|file| file.troubles).min().unwrap_or_default()
 }

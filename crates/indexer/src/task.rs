@@ -7,6 +7,7 @@ use spoor_catalog::{FileEntry, Mark};
 use spoor_model::{FileId, FileRef, FileVersion, Seq, SourceId, Tag, Timestamp};
 
 use crate::glimpse::Glimpse;
+use crate::patience::SILENT;
 
 const USUAL_COMPRESSION_RATIO: u64 = 8;
 /// Fetching and recording a file costs about as much as indexing this many bytes.
@@ -99,6 +100,13 @@ pub(crate) enum Outcome {
     /// The ledger holds all but a last record, which must wait for its writer. Or the file waits for the source around its own,
     /// or for the log that it was cut from.
     Unfinished,
+}
+
+impl Outcome {
+    /// Whether the file's own reads got no reply.
+    pub fn is_silence(&self) -> bool {
+        matches!(self, Self::Trouble(cause) if cause.ends_with(SILENT))
+    }
 }
 
 impl Task {

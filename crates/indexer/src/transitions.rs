@@ -33,10 +33,10 @@ pub(crate) async fn run(node: Arc<Node>) {
         }
         for state in node.catalog.latest().sources().filter(|state| is_changing(state)) {
             let (node, source) = (node.clone(), state.source.clone());
-            if node.catalog.owns(&format!("restore/{}", source.id.0)) && busy.insert(source.id) {
+            let duty = format!("restore/{}", source.id.0);
+            if node.catalog.owns(&duty) && busy.insert(source.id) {
                 running.spawn(async move {
-                    if let Err(error) = finish(&node, source.id).await {
-                        tracing::warn!(source = source.name, %error, "cannot carry out a change of settings yet");
+                    if node.catalog.do_round(&duty, finish(&node, source.id)).await.is_none() {
                         sleep(PAUSE_AFTER_FAILURE).await;
                     }
                     source.id

@@ -39,6 +39,8 @@ use crate::task::{Outcome, Reason, Task};
 
 const OFFERS_PER_REPORT: usize = 10_000;
 const INHERITED_KEYS_PER_ROUND: usize = 1_000;
+/// No further round of them begins while so many looks are under way, or a slow store would get ever more requests.
+const INSPECTIONS_BESIDE_INHERITED: usize = 4;
 const GLIMPSES_CONSIDERED: usize = 256;
 /// After its last write. To read every older file twice would slow a backfill.
 const LOG_IS_LIVE_FOR: Duration = Duration::from_hours(48);
@@ -111,6 +113,8 @@ struct Discoverer {
     note_waiters: Vec<(Serial, Reply)>,
     /// Keys from another discoverer that are yet to be looked at. Of a large backlog, listings get to most first.
     inherited_keys: Vec<Arc<str>>,
+    /// Each look at keys that nobody waits for holds a clone.
+    inspections: Arc<()>,
     overflow: Overflow,
     overflow_work: OverflowWork,
     is_glimpsing: [bool; 2],
@@ -235,6 +239,7 @@ impl Discoverer {
             note_work: NoteWork::None,
             note_waiters: Vec::new(),
             inherited_keys: Vec::new(),
+            inspections: Arc::default(),
             overflow: Overflow::default(),
             overflow_work: OverflowWork::default(),
             is_glimpsing: [false; 2],
@@ -492,6 +497,9 @@ impl Discoverer {
     }
 
     fn inspect_inherited(&mut self) {
+        if Arc::strong_count(&self.inspections) > INSPECTIONS_BESIDE_INHERITED {
+            return;
+        }
         let stale = std::iter::from_fn(|| self.inherited_keys.pop()).filter(|key| self.pending.is_stale(key));
         let keys = Vec::from_iter(stale.take(INHERITED_KEYS_PER_ROUND).map(|key| key.to_string()));
         if !keys.is_empty() {
@@ -603,7 +611,9 @@ impl Discoverer {
         let reconciler = reconciler.clone();
         let is_new = |key: &&String| !self.pending.has(key) && ranges.has_only_new_files_at(key);
         let new_keys = keys.iter().filter(is_new).cloned().collect();
+        let under_way = asker.is_none().then(|| self.inspections.clone());
         self.work.spawn(async move {
+            let _under_way = under_way;
             sleep(pause).await;
             Event::Inspected { missing: reconciler.inspect(keys.clone(), new_keys).await, keys, asker }
         });

@@ -43,13 +43,17 @@ use super::stalls::Stalls;
 use super::unread_versions::{Findings, Look};
 use super::waiting;
 use crate::divisions::Takers;
-use crate::failure::{Need, crashed_under_other_rules, failed_before, need, reading_of, was_unreadable};
+use crate::failure::{
+    Need, crashed_under_other_rules, failed_before, keeps_failing, need, reading_of, was_unreadable,
+};
 use crate::node::{Node, Place};
+use crate::patience::{Patience, SILENT};
 use crate::pipeline::{Known, has_drafts_name, may_be_mapped};
 use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 use crate::versions::kept::KeptVersions;
 use crate::views::Views;
+use crate::witness::others_are_served;
 
 const REQUESTS_AT_ONCE: usize = 32;
 const AMENDMENTS_PER_COMMIT: usize = 1_000;
@@ -57,6 +61,7 @@ const AMENDMENTS_PER_COMMIT: usize = 1_000;
 /// That ends a denial of the whole bucket sooner than `recheck`, which tries each in turn.
 const UNREADABLE_SAMPLE: usize = 32;
 /// A file whose reads hang must not keep its source from being listed.
+const HEAD_PATIENCE: Duration = Duration::from_secs(5);
 const CLOCK_PATIENCE: Duration = Duration::from_secs(5);
 const OUTER_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -258,9 +263,12 @@ impl Reconciler {
                 self.merge(files, keys, review).await?
             }
         };
-        let (blocked, pairs) = pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
+        let (blocked, mut pairs): (_, Vec<_>) =
+            pairs.into_iter().partition(|(file, _)| file.obstacle.is_some());
         self.record_obstacles(blocked).await?;
         self.record_too_old(&pairs, has_landed).await?;
+        // Trying those may take long, and is left to the duty of rechecking.
+        pairs.retain(|(file, entry)| !entry.as_ref().is_some_and(|it| keeps_failing(it, &file.version)));
         let Looked { mut tasks, missed } =
             self.tasks(pairs, has_landed, scan.last_listing.as_deref(), &early).await;
         let unfound = BTreeSet::from_iter(missed.iter().map(|it| fingerprint(&it.key, &it.version)));
@@ -494,7 +502,19 @@ impl Reconciler {
     }
 
     async fn current_version(&self, key: String) -> Result<Option<ListedFile>, String> {
-        match self.file(&key).await {
+        let mut asking = Box::pin(self.file(&key));
+        let head = match timeout(HEAD_PATIENCE, &mut asking).await {
+            Ok(head) => head,
+            Err(_) if others_are_served(&self.node, &self.reader, self.source.id, &key).await => {
+                Err(ReadError::Unavailable(SILENT.into()))
+            }
+            Err(_) => asking.await,
+        };
+        match head {
+            // The fault may be this object's own, which must not fail those that are looked at with it.
+            Err(error @ ReadError::Unavailable(_)) => {
+                self.lister.listed_file(&key).await?.map(Some).ok_or_else(|| text(error))
+            }
             // The listing gives its version, and reading it will give the cause.
             Err(ReadError::Denied(_) | ReadError::Archived) => self.lister.listed_file(&key).await,
             Ok(None) => Ok(self.lister.listed_file(&key).await?.map(|mut file| {
@@ -912,7 +932,8 @@ impl Reconciler {
 
     async fn readable(&self, tasks: Vec<Task>) -> Vec<Task> {
         let probe = |task: Task| async move {
-            let readable = self.stalls.watch(can_be_read(&self.reader, &task.key, &task.version)).await;
+            let read = |_| can_be_read(&self.reader, &task.key, &task.version);
+            let readable = Patience::after(2).read(0..1, read).await;
             (readable == Ok(true)).then_some(task)
         };
         stream::iter(tasks)

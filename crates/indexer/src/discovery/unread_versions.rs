@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::lister::Lister;
 use super::precedence::UnreadVersion;
 use crate::node::Node;
+use crate::patience::Patience;
 use crate::task::{Reason, Task};
 use crate::versions::kept::KeptVersions;
 use crate::versions::owed::Judged;
@@ -152,6 +153,7 @@ impl Look<'_> {
         }
         let gap = gaps.swap_remove(self.node.environment.random() as usize % gaps.len());
         let Some(old) = OldVersion::of(self.logs, object_path(judged.key), &gap) else { return Ok(None) };
-        Ok(old.can_be_read().await?.then_some(gap))
+        // One that keeps failing must not end the look at the others.
+        Ok(Patience::after(1).read(0..1, |range| old.range(range)).await.is_ok().then_some(gap))
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::quarantine::{Change, Fault, Quarantine};
 use super::turns::{Folder, Turns, folder_of};
+use crate::failure::TROUBLES_UNTIL_FAILED;
 use crate::protocol::{LATE_AFTER, Lane, Lease, LeaseId, LeasedFile};
 use crate::task::{FileKey, Outcome, Reason, Task};
 
@@ -91,6 +92,8 @@ struct Entry {
     failed_on: (Vec<NodeAddress>, u64),
     /// Half of a batch that it came back from, which may have been too slow to commit.
     batch_work_max: u64,
+    /// In quarantine, half of a batch that failed whole again and again, perhaps for the sake of one file.
+    probe_files_max: usize,
     lane: Lane,
     is_late: bool,
     rank: Rank,
@@ -218,6 +221,7 @@ impl LeaseQueue {
             lease: None,
             failed_on,
             batch_work_max,
+            probe_files_max: BATCH_FILES_MAX,
             lane,
             is_late: false,
             rank,
@@ -390,10 +394,10 @@ impl LeaseQueue {
             }
             let mut total = 0;
             let fits = |key: &FileKey, taken: &[FileKey]| {
-                let Entry { file, batch_work_max, .. } = &entries[key];
+                let Entry { file, batch_work_max, probe_files_max, .. } = &entries[key];
                 total = file.task.work().saturating_add(if taken.is_empty() { 0 } else { total });
-                let has_room = fault == Fault::Fails
-                    && taken.len() < BATCH_FILES_MAX
+                let has_room = fault != Fault::Hangs
+                    && taken.len() < *probe_files_max
                     && total <= most.min(*batch_work_max);
                 entries[key].suits(node, ticks) && (taken.is_empty() || has_room)
             };
@@ -420,9 +424,15 @@ impl LeaseQueue {
 
     fn grant(&mut self, id: LeaseId, mut held: Held) -> Lease {
         held.files.retain(|key| self.entries.contains_key(key));
+        // Their job screens them, and is as patient as the slowest of them needs.
+        let least_troubles = match held.probes {
+            Some((_, Fault::Silent)) => held.files.iter().map(|key| self.entries[key].file.troubles).max(),
+            other => other.map(|_| 1),
+        };
         let leased = |entry: &Entry| {
+            let troubles = entry.file.troubles.max(least_troubles.unwrap_or_default());
             let ticks = u32::try_from(self.ticks.saturating_sub(entry.first_tick)).unwrap_or(u32::MAX);
-            LeasedFile { known_for: TICK * ticks, ..entry.file.clone() }
+            LeasedFile { known_for: TICK * ticks, troubles, ..entry.file.clone() }
         };
         let files = held.files.iter().map(|key| leased(&self.entries[key])).collect();
         self.hold(id, Held { silent_ticks: 0, ..held });
@@ -530,6 +540,14 @@ impl LeaseQueue {
                 self.is_choosy_until = *until;
             }
         }
+        let files = || self.leases.get(&id).into_iter().flat_map(|held| &held.files).zip(outcomes);
+        let mut silent = BTreeSet::from_iter(files().filter(|(_, it)| it.is_silence()).map(|(key, _)| key.0));
+        files().filter(|(_, it)| **it == Outcome::Done).for_each(|(key, _)| _ = silent.remove(&key.0));
+        for source in silent {
+            if self.quarantine.note_silence(source, holder, nodes.len() < 2) {
+                self.unqueue(source).into_iter().for_each(|key| self.enqueue(key));
+            }
+        }
     }
 
     /// Whether one node may get a lease when another does not.
@@ -561,6 +579,16 @@ impl LeaseQueue {
                     entry.batch_work_max = work / 2
                 }
                 _ => {}
+            }
+        }
+        let has_one_cause = outcomes.iter().all(|it| matches!(it, Outcome::Trouble(_)) && *it == outcomes[0]);
+        for key in
+            keys.iter().filter(|_| has_one_cause && outcomes.first().is_some_and(|it| !it.is_silence()))
+        {
+            if let Some(entry) =
+                self.entries.get_mut(key).filter(|it| it.file.troubles >= TROUBLES_UNTIL_FAILED)
+            {
+                entry.probe_files_max = keys.len().div_ceil(2);
             }
         }
         // One that waits for its writer may do so for long, and is compared anew each time.
@@ -946,6 +974,59 @@ mod tests {
         assert_eq!(keys(&lease_queue.lease(Lane::Fresh, LeaseId(4), 2, now).unwrap()), ["healthy"]);
         lease_queue.finish(probe.id, vec![Outcome::Done], now);
         assert_eq!((5..).map_while(|id| lease_queue.lease(Lane::Fresh, LeaseId(id), 2, now)).count(), 7);
+    }
+
+    fn silence() -> Outcome {
+        Outcome::Trouble(crate::patience::SILENT.into())
+    }
+
+    #[test]
+    fn a_source_that_is_silent_to_two_nodes_shares_no_batch_until_a_file_is_read() {
+        let (mut queue, mut now, nodes) =
+            (LeaseQueue::usual(), Instant::now(), ["a", "b", "c"].map(String::from));
+        let mut ids = (0..).map(LeaseId);
+        // Gives the sources of each lease that the node gets once a file of each has landed.
+        let mut round = |node: usize, vault: Outcome| {
+            now += TICK;
+            let name = ids.next().unwrap().0.to_string();
+            [1, 2].into_iter().for_each(|source| queue.offer(example(source, &name, 1, Reason::Fresh)));
+            let leases =
+                std::iter::from_fn(|| queue.lease_to(&nodes[node], Lane::Fresh, ids.next()?, 4, now));
+            let finish = |lease: Lease| {
+                let outcome =
+                    |it: &LeasedFile| if it.task.source.0 == 1 { vault.clone() } else { Outcome::Done };
+                let outcomes = Vec::from_iter(lease.files.iter().map(outcome));
+                (lease, outcomes)
+            };
+            let mut sources = Vec::new();
+            for (lease, outcomes) in Vec::from_iter(leases.map(finish)) {
+                queue.keep_from(&nodes[node], lease.id, &outcomes, &nodes.each_ref());
+                queue.finish(lease.id, outcomes, now);
+                sources.push(Vec::from_iter(lease.files.iter().map(|it| it.task.source.0)));
+            }
+            sources
+        };
+        for node in [0, 0, 1] {
+            assert_eq!(round(node, silence()), [[1, 2]]);
+        }
+        assert_eq!(round(2, silence()), [[1], [2]]);
+        assert_eq!(round(2, Outcome::Done), [[1], [2]]);
+        assert_eq!(round(2, Outcome::Done), [[1, 2]]);
+    }
+
+    #[test]
+    fn a_batch_that_fails_whole_for_one_file_is_halved_until_the_others_are_done() {
+        let (mut queue, mut now) = (LeaseQueue::usual(), Instant::now());
+        (0..16).for_each(|n| queue.offer(example(1, &n.to_string(), 1, Reason::Historical)));
+        for id in (0..100).map(LeaseId) {
+            now += Duration::from_secs(10);
+            queue.tick(now);
+            let lease = queue.lease(Lane::Bulk, id, 4, now).unwrap();
+            let outcome =
+                if keys(&lease).contains(&"7") { Outcome::Trouble("500".into()) } else { Outcome::Done };
+            queue.finish(id, vec![outcome; lease.files.len()], now);
+        }
+        assert_eq!(Vec::from_iter(queue.tasks_after(None).map(|it| &*it.key)), ["7"]);
     }
 
     /// Four threads lease and finish for five minutes. Files named `bad` fail after `hold` ticks, and others take one tick.

@@ -23,6 +23,10 @@ const WAITS_OF_A_LEASE: Duration = Duration::from_millis(500);
 const NEXT_FILE_TAKES: Duration = Duration::from_millis(1_500);
 /// Of what a lease of that size has lately taken. The kinds of logs, and the jobs beside one, explain less.
 const STUCK_AFTER_TIMES_THE_USUAL: f64 = 4.0;
+/// Files that were late on so many nodes are probably late anywhere, and must not take a thread of each.
+const HOLDERS_UNTIL_DOUBTED: u8 = 2;
+/// So their next holder has until its reads time out, which puts them in quarantine.
+const DOUBTED_ALLOWANCE: Duration = Duration::from_secs(70);
 
 struct LeaseTerm {
     holder: NodeAddress,
@@ -33,6 +37,7 @@ struct LeaseTerm {
     partners: Vec<NodeAddress>,
     began: Instant,
     allowed: Duration,
+    earlier_holders: u8,
 }
 
 impl LeaseTerm {
@@ -74,7 +79,16 @@ impl Deadlines {
         let sources = lease.files.iter().map(|file| file.task.source).collect();
         self.running.insert(
             lease.id,
-            LeaseTerm { holder, lane, sources, work, partners: Vec::new(), began: now, allowed },
+            LeaseTerm {
+                holder,
+                lane,
+                sources,
+                work,
+                partners: Vec::new(),
+                began: now,
+                allowed,
+                earlier_holders: 0,
+            },
         );
     }
 
@@ -172,9 +186,14 @@ impl Deadlines {
             seconds,
             "a lease is overdue, and goes to another node too"
         );
-        let (holder, sources, allowed) = (node.clone(), term.sources.clone(), term.allowed * factor);
-        self.running
-            .insert(id, LeaseTerm { holder, sources, partners: Vec::new(), began: now, allowed, ..term });
+        let earlier_holders = term.earlier_holders.saturating_add(u8::from(factor > 1));
+        let least = if earlier_holders < HOLDERS_UNTIL_DOUBTED { Duration::ZERO } else { DOUBTED_ALLOWANCE };
+        let (holder, sources, allowed) =
+            (node.clone(), term.sources.clone(), least.max(term.allowed * factor));
+        self.running.insert(
+            id,
+            LeaseTerm { holder, sources, partners: Vec::new(), began: now, allowed, earlier_holders, ..term },
+        );
         let is_silent = self.silent.contains(&term.holder);
         self.relieved.insert(old, term);
         Some((old, is_silent))
@@ -250,6 +269,20 @@ impl Deadlines {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lease_that_is_late_everywhere_takes_three_nodes_before_its_reads_time_out() {
+        let (mut deadlines, start) = (Deadlines::default(), Instant::now());
+        deadlines.start(&Lease { id: LeaseId(0), files: Vec::new() }, Lane::Fresh, "0".into(), start);
+        let is_passed_on = |second: &u64| {
+            let now = start + Duration::from_secs(*second);
+            deadlines.tick(|_| true, |_| true, now);
+            deadlines
+                .pass_on(Lane::Fresh, Relief::OfLate, &second.to_string(), LeaseId(*second), now)
+                .is_some()
+        };
+        assert_eq!(Vec::from_iter((1..100).filter(is_passed_on)), [4, 11, 82]);
+    }
 
     #[test]
     fn a_lease_takes_no_thread_of_its_holders_partners() {

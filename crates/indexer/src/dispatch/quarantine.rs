@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use spoor_model::SourceId;
+use spoor_net::NodeAddress;
 
 use crate::protocol::Lane;
 use crate::task::{FileKey, Outcome};
@@ -19,12 +20,16 @@ const THREADS_PER_PROBE: u64 = 4;
 /// They have threads of their own, or a file that fails at once would wait for one that hangs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Fault {
+    /// Or it has not been tried, and its source is silent.
     Fails,
+    /// Its reads got no reply. Its job waits for one without a thread.
+    Silent,
+    /// It held a thread in vain.
     Hangs,
 }
 
 impl Fault {
-    pub const ALL: [Self; 2] = [Self::Fails, Self::Hangs];
+    pub const ALL: [Self; 3] = [Self::Fails, Self::Silent, Self::Hangs];
 
     pub fn leases_max(threads: u64) -> u64 {
         (threads / THREADS_PER_PROBE).max(1)
@@ -48,8 +53,16 @@ pub(super) struct Quarantine {
     failing: BTreeSet<SourceId>,
     /// The sources in which a first try has hung. All their files are kept apart.
     hanging: BTreeSet<SourceId>,
+    /// The troubled files whose reads got no reply.
+    unanswered: BTreeSet<FileKey>,
+    /// By source, the first node to which it was silent since one of its files was read. That may be the node's fault.
+    silent_to: BTreeMap<SourceId, NodeAddress>,
+    /// The sources that were silent to another too. All their files are kept apart.
+    silent: BTreeSet<SourceId>,
+    /// Other files have been read since the first of these fell silent, so it was no outage of all.
+    are_others_read: bool,
     /// By lane and fault.
-    waiting: [[Turns; 2]; 2],
+    waiting: [[Turns; 3]; 2],
 }
 
 /// What a lease has shown. The files that this concerns must be queued anew.
@@ -64,7 +77,33 @@ impl Quarantine {
         if self.hanging.contains(&key.0) || self.hung.contains(key) {
             return Some(Fault::Hangs);
         }
-        (self.failing.contains(&key.0) && self.troubled.contains(key)).then_some(Fault::Fails)
+        if self.unanswered.contains(key) {
+            return Some(Fault::Silent);
+        }
+        let fails = self.failing.contains(&key.0) && self.troubled.contains(key);
+        (fails || self.silent.contains(&key.0)).then_some(Fault::Fails)
+    }
+
+    /// Takes a source of which a lease got no reply at all. True if its files must be queued anew.
+    pub fn note_silence(&mut self, source: SourceId, node: &NodeAddress, is_only_node: bool) -> bool {
+        let first = self.silent_to.entry(source).or_insert_with(|| node.clone());
+        self.are_others_read &= !self.silent.is_empty();
+        (is_only_node || first != node) && self.silent.insert(source)
+    }
+
+    /// Takes a source of which a file was read, and whether that had gone `unanswered`. True if any file is freed.
+    fn end_silence(&mut self, source: SourceId, was_unanswered: bool) -> bool {
+        self.silent_to.remove(&source);
+        if !self.silent.remove(&source) && !was_unanswered {
+            self.are_others_read = true;
+            return false;
+        }
+        if !self.are_others_read {
+            (self.silent, self.silent_to, self.unanswered) = Default::default();
+        } else if was_unanswered {
+            self.unanswered.retain(|key| key.0 != source);
+        }
+        true
     }
 
     /// A file that has not been tried goes first, since it can clear its source.
@@ -108,11 +147,26 @@ impl Quarantine {
     ) -> Change {
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
         for (key, outcome) in files.filter(|(_, it)| **it != Outcome::Again) {
-            by_source.entry(key.0).or_default().push((key, matches!(outcome, Outcome::Trouble(_))));
+            by_source.entry(key.0).or_default().push((key, outcome));
         }
         let (mut change, mut is_any_cleared) = (Change::default(), false);
-        for (source, files) in by_source {
-            let has_hung = took >= HANGS_AFTER && files.iter().all(|(_, has_failed)| *has_failed);
+        for (source, outcomes) in by_source {
+            let files =
+                Vec::from_iter(outcomes.iter().map(|(key, it)| (*key, matches!(it, Outcome::Trouble(_)))));
+            let read = || files.iter().filter(|(_, has_failed)| !has_failed);
+            let is_silent = outcomes.iter().any(|(_, it)| it.is_silence());
+            let has_hung = took >= HANGS_AFTER && read().next().is_none() && !is_silent;
+            if read().next().is_some() {
+                let was_unanswered = !is_silent && read().any(|(key, _)| self.unanswered.contains(*key));
+                is_any_cleared |= self.end_silence(source, was_unanswered);
+            }
+            for (key, outcome) in outcomes {
+                _ = if outcome.is_silence() {
+                    self.unanswered.insert(key.clone())
+                } else {
+                    self.unanswered.remove(key)
+                };
+            }
             let (retried, first_tried): (Vec<_>, Vec<_>) =
                 files.iter().copied().partition(|(key, _)| self.troubled.contains(*key));
             // What they waited for may have been the same, such as the index, so the other sources get another chance too.
@@ -147,6 +201,9 @@ impl Quarantine {
     pub fn forget_source(&mut self, source: SourceId) {
         self.troubled.retain(|key| key.0 != source);
         self.hung.retain(|key| key.0 != source);
+        self.unanswered.retain(|key| key.0 != source);
+        self.silent_to.remove(&source);
+        self.silent.remove(&source);
         self.failing.remove(&source);
         self.hanging.remove(&source);
         self.waiting.iter_mut().flatten().for_each(|it| _ = it.files.remove(&source));

@@ -32,6 +32,8 @@ const STEP: Duration = Duration::from_millis(50);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 /// A source with more files pending has a backlog.
 const BACKLOG_FILES: u64 = 1_000;
+/// For so long a node whose reads got no reply is given only the work that no other is ready for.
+const LAST_CHOICE_FOR: Duration = Duration::from_secs(20);
 const PENDING_PAGE: usize = 20_000;
 
 struct Discoverer {
@@ -77,6 +79,8 @@ struct Dispatcher {
     /// They have handed a lease back unfinished, as for a slow link, and get no work until they ask again. The member list says
     /// so only later, and until then they would seem the least busy of all.
     stepped_back: BTreeSet<NodeAddress>,
+    /// When the reads of each last got no reply. It gives such files back at once, so it would seem the least busy too.
+    unanswered: HashMap<NodeAddress, Instant>,
     throughput: Throughput,
 }
 
@@ -219,6 +223,7 @@ impl Dispatcher {
             waiters: Default::default(),
             falling_silent: BTreeSet::new(),
             stepped_back: BTreeSet::new(),
+            unanswered: HashMap::new(),
             throughput: Throughput::default(),
         }
     }
@@ -243,6 +248,7 @@ impl Dispatcher {
         let is_member = |node: &NodeAddress| members.binary_search_by(|it| it.address.cmp(node)).is_ok();
         self.nodes.retain(|node, (heard, _)| now - *heard < SILENCE_MAX || is_member(node));
         self.stepped_back.retain(|node| self.nodes.contains_key(node));
+        self.unanswered.retain(|_, at| now - *at < LAST_CHOICE_FOR);
         self.threads = self.nodes.values().map(|(_, threads)| threads).sum();
     }
 
@@ -389,7 +395,9 @@ impl Dispatcher {
         if self.nodes.insert(want.node.clone(), (now, want.threads)).is_none() {
             self.threads += want.threads;
         }
-        let last_choice = !want.idle || self.deadlines.is_behind(&want.node, want.lane);
+        let last_choice = !want.idle
+            || self.deadlines.is_behind(&want.node, want.lane)
+            || self.unanswered.contains_key(&want.node);
         self.waiters[want.lane as usize][usize::from(last_choice)]
             .push_back(Waiter { node: want.node, reply });
         self.hand_out(now);
@@ -435,6 +443,14 @@ impl Dispatcher {
         if finish.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Trouble(_)))
             && let Some(holder) = self.deadlines.holder(finish.lease)
         {
+            if finish.outcomes.iter().any(Outcome::is_silence) {
+                self.unanswered.insert(holder.clone(), now);
+                let [first_choice, last_choice] = &mut self.waiters[Lane::Fresh as usize];
+                let (its, others) =
+                    first_choice.drain(..).partition::<VecDeque<_>, _>(|it| it.node == *holder);
+                *first_choice = others;
+                last_choice.extend(its);
+            }
             self.lease_queue.keep_from(
                 holder,
                 finish.lease,

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use object_store::ObjectStoreExt;
 use spoor_alerts::MatchedLine;
 use spoor_catalog::{FileEntry, FileOutcome, Ledger, Mark, Overlap};
@@ -25,8 +25,9 @@ use super::local::filled::{is_filled_further, may_be_mapped};
 use super::local::folder::{Folder, Stat};
 use crate::divisions::Takers;
 use crate::exclusions::Exclusions;
-use crate::failure::{Need, has_crashed, need, reading_of};
+use crate::failure::{Need, TROUBLES_UNTIL_FAILED, has_crashed, need, reading_of};
 use crate::node::{Node, Place};
+use crate::patience::Patience;
 use crate::protocol::LeasedFile;
 use crate::readable::can_be_read;
 use crate::task::{Outcome, Reason};
@@ -477,10 +478,17 @@ async fn look_at_append_blob(
         return Ok(());
     }
     let logs = node.reader(place).map_err(trouble)?;
-    let now = match logs.store().head(&object_path(&item.file.key)).await.map_err(ReadError::from) {
+    let path = object_path(&item.file.key);
+    let head = |_| logs.store().head(&path).err_into();
+    let fails_too =
+        async || Patience::after(1).read(0..1, |range| logs.range(&path, range, None)).await.is_err();
+    let now = match Patience::after(leased.troubles).read(0..0, head).await {
         Ok(meta) => version_of(&meta),
         // Reading it will give the cause.
         Err(ReadError::Denied(_)) => listed.clone(),
+        Err(ReadError::Unavailable(_)) if leased.troubles >= TROUBLES_UNTIL_FAILED && fails_too().await => {
+            listed.clone()
+        }
         Err(ReadError::Missing) => return Err(Outcome::Stale),
         Err(error) => return Err(trouble(error)),
     };

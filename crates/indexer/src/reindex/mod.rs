@@ -68,10 +68,7 @@ pub(crate) async fn finished(node: &Node) {
 pub(crate) async fn run(node: Arc<Node>) {
     loop {
         sleep(LOOK_EVERY).await;
-        if node.catalog.owns(DUTY)
-            && let Err(error) = work(&node).await
-        {
-            tracing::warn!(%error, "cannot index files again yet");
+        if node.catalog.owns(DUTY) && node.catalog.do_round(DUTY, work(&node)).await.is_none() {
             sleep(PAUSE_AFTER_FAILURE).await;
         }
     }

@@ -28,6 +28,7 @@ const STALLED: Faults = Faults {
     lists_nothing: false,
     swallows_writes: false,
     broken: None,
+    rotten_byte: None,
 };
 
 /// A leader that indexes nothing, and has queued these files.
@@ -274,7 +275,10 @@ async fn a_new_file_does_not_wait_for_a_node_that_is_alive_but_slow() {
     let mut cluster = queued(&[]).await;
     cluster.put("new.log", "evil").await;
     cluster.node().indexer.notify(br#"{"s3Bucket":"bucket","s3ObjectKey":["logs/new.log"]}"#).await.unwrap();
-    let slow = add_struggler(&mut cluster, STALLED, None).await;
+    // Reads that hang would be given up within seconds.
+    let slow =
+        cluster.add_node(|config| config.publish = Arc::new(|_, _| Box::pin(std::future::pending()))).await;
+    eventually(async || cluster.node().indexer.has_work()).await;
     cluster.add_node(|_| {}).await;
     eventually(async || cluster.files_indexed().await == 1).await;
     assert!(cluster.nodes[slow].indexer.has_work(), "it has not even given up yet");

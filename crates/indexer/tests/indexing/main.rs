@@ -8,6 +8,7 @@ mod copies;
 mod cut_logs;
 mod discovery;
 mod earlier_readings;
+mod failing_files;
 mod faults;
 mod few_clues;
 mod files;

@@ -1,10 +1,8 @@
 //! Fetches files ahead of the thread that reads them, in ranges that are conditional on their version.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -13,8 +11,6 @@ use object_store::{GetOptions, ObjectStore};
 use spoor_model::FileRef;
 use spoor_store::{Body, OldVersion, ReadError, Reader, object_path};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::timeout;
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::download::{Download, Fetching};
@@ -22,6 +18,7 @@ use super::fetched::Fetched;
 use super::index_copy::IndexCopy;
 use super::input::FileInput;
 use super::origin::Origin;
+use crate::patience::{Patience, PatienceBySource};
 use crate::scheduler::Scheduler;
 
 /// A broken download costs no more than this, and several ranges of one file travel at once.
@@ -32,7 +29,6 @@ const WINDOW_BYTES: usize = 6 << 20;
 const WINDOW_BYTES_MAX: usize = 48 << 20;
 /// What the smallest file takes of the window, which bounds a job's requests in flight.
 const RANGE_COST_MIN: u64 = 32 << 10;
-const RANGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A file's parts in order: the size of each, and how to get it.
 type Parts = Box<dyn Iterator<Item = (u64, BoxFuture<'static, Result<Body, ReadError>>)> + Send>;
@@ -44,16 +40,24 @@ pub(crate) struct Fetcher {
     scheduler: Arc<dyn Scheduler>,
     /// The job's own.
     pub(crate) fetched: Arc<Fetched>,
+    /// Likewise. Without it, each download is as patient as any.
+    pub(crate) patience: Option<Arc<PatienceBySource>>,
 }
 
 impl Fetcher {
     pub fn new(requests: usize, scheduler: Arc<dyn Scheduler>) -> Self {
-        Self { requests: Arc::new(Semaphore::new(requests)), scheduler, fetched: Arc::default() }
+        Self {
+            requests: Arc::new(Semaphore::new(requests)),
+            scheduler,
+            fetched: Arc::default(),
+            patience: None,
+        }
     }
 
     /// The inputs must be read, or dropped, in order.
     pub fn start(&self, files: impl IntoIterator<Item = (Origin, Arc<FileRef>)>) -> Vec<FileInput> {
-        let (mut downloads, mut timeouts) = (Vec::new(), HashMap::<_, CancellationToken>::new());
+        let patience = self.patience.clone().unwrap_or_else(|| PatienceBySource::after(u8::MAX).into());
+        let mut downloads = Vec::new();
         let growth_left = Arc::new(AtomicUsize::new(WINDOW_BYTES_MAX - WINDOW_BYTES));
         let mut download = |parts, file| {
             let (sender, ranges) = mpsc::unbounded_channel();
@@ -64,21 +68,14 @@ impl Fetcher {
         let input = |(origin, mut file): (Origin, Arc<FileRef>)| match origin.of_version(&file) {
             Origin::Directory(root) => FileInput::local(root, file),
             Origin::Bucket(reader) | Origin::Skipped(reader) => {
-                let (timed_out, wanted) = (timeouts.entry(file.source).or_default().clone(), file.clone());
-                let fetched = self.fetched.clone();
-                let read = move |range: Range<u64>| {
-                    let (fetched, file, start) = (fetched.clone(), wanted.clone(), range.start);
-                    fetch_current(reader.clone(), file.clone(), range)
-                        .inspect_ok(move |body| fetched.keep(&file, start, &body.bytes))
-                };
-                download(ranges_of(file.version.size, timed_out, read), file)
+                let (wanted, kept, fetched) = (file.clone(), file.clone(), self.fetched.clone());
+                let read = move |range| fetch_current(reader.clone(), wanted.clone(), range);
+                let keep = move |start, body: &Body| fetched.keep(&kept, start, &body.bytes);
+                download(parts_of(file.version.size, patience.with(file.source), read, keep), file)
             }
             Origin::OldVersion(old) => {
-                let timed_out = timeouts.entry(file.source).or_default().clone();
-                download(
-                    ranges_of(file.version.size, timed_out, move |range| fetch_old(old.clone(), range)),
-                    file,
-                )
+                let read = move |range| fetch_old(old.clone(), range);
+                download(parts_of(file.version.size, patience.with(file.source), read, |_, _| ()), file)
             }
             Origin::Copy(copy) => {
                 let mut input = download(blocks_of(copy.clone()), file.clone());
@@ -114,27 +111,27 @@ impl Fetcher {
     }
 }
 
-/// Once one of a job's ranges has `timed_out`, the others of its source fail at once, or each would hold the thread as long.
-fn ranges_of<Read: Future<Output = Result<Body, ReadError>> + Send + 'static>(
-    size: u64,
-    timed_out: CancellationToken,
-    read: impl Fn(Range<u64>) -> Read + Send + 'static,
-) -> Parts {
-    Box::new((0..size.max(1)).step_by(RANGE_BYTES as usize).map(move |start| {
-        let end = size.min(start + RANGE_BYTES);
-        (end - start, in_time(read(start..end), timed_out.clone()).boxed())
-    }))
+/// An empty file has one too.
+pub(crate) fn ranges_of(size: u64) -> impl Iterator<Item = Range<u64>> {
+    (0..size.max(1)).step_by(RANGE_BYTES as usize).map(move |start| start..size.min(start + RANGE_BYTES))
 }
 
-async fn in_time(
-    read: impl Future<Output = Result<Body, ReadError>>,
-    timed_out: CancellationToken,
-) -> Result<Body, ReadError> {
-    let Some(Ok(body)) = timed_out.run_until_cancelled(timeout(RANGE_TIMEOUT, read)).await else {
-        timed_out.cancel();
-        return Err(ReadError::Unavailable("timed out".into()));
-    };
-    body
+/// `keep` is shown each range that arrives, with where it starts.
+fn parts_of<Read: Future<Output = Result<Body, ReadError>> + Send + 'static>(
+    size: u64,
+    patience: Arc<Patience>,
+    read: impl Fn(Range<u64>) -> Read + Send + Sync + 'static,
+    keep: impl Fn(u64, &Body) + Send + Sync + 'static,
+) -> Parts {
+    let shared = Arc::new((patience, read, keep));
+    Box::new(ranges_of(size).map(move |Range { start, end }| {
+        let shared = shared.clone();
+        let fetch = async move {
+            let (patience, read, keep) = &*shared;
+            patience.read(start..end, read).await.inspect(|body| keep(start, body))
+        };
+        (end - start, fetch.boxed())
+    }))
 }
 
 fn blocks_of(copy: Arc<IndexCopy>) -> Parts {

@@ -4,6 +4,7 @@ mod arrivals;
 mod keep_reading;
 mod log_name;
 mod published;
+mod screening;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
@@ -26,8 +27,9 @@ use tokio::time::Instant;
 use self::arrivals::Arrivals;
 use self::log_name::{log_name_for_ids, origin_after_restore};
 use self::published::{duplicate, failed, indexed};
+use self::screening::Finding;
 use crate::exclusions::divisions;
-use crate::failure::{CRASHES, Failure};
+use crate::failure::{CRASHES, Failure, TROUBLES_UNTIL_FAILED};
 use crate::node::Node;
 use crate::pipeline::admit::{Admitted, Turn, admit, trouble};
 use crate::pipeline::fetch::input::FileInput;
@@ -49,14 +51,12 @@ use crate::pipeline::prepare::{
     earlier_settings, excluded, from_copy, old_text, older_files, skipped_versions, unchanged,
 };
 use crate::pipeline::threads::workload::Slot;
-use crate::protocol::{LeaseId, LeasedFile};
+use crate::protocol::{LeaseId, LeasedFile, fewest_troubles};
 use crate::task::{Outcome, Reason, Task};
 
 const LISTINGS_AT_ONCE: usize = 32;
 /// Each local one keeps a file open.
 const COMPARISONS_AT_ONCE: usize = 16;
-/// A denial may be one node's, or a credential that is being renewed.
-const TROUBLES_UNTIL_DENIED: u8 = 3;
 /// Whoever kills processes may hit a child too, but hardly this often on one file.
 const DEATHS_UNTIL_GUILTY: usize = 3;
 
@@ -165,6 +165,7 @@ impl Job {
         (self.as_of, self.rules_version) =
             (Some(ledger.snapshot().seq()), RuleBook::version_in(ledger.snapshot()));
         let mut rules = self.rules_and_lists(ledger.snapshot()).await?;
+        let troubles = fewest_troubles(&files);
         for (position, admitted) in admit(&self.node, &ledger, files).await.into_iter().enumerate() {
             match admitted {
                 Ok(admitted) if admitted.item.is_leaving => {
@@ -182,6 +183,7 @@ impl Job {
             let snapshot = self.node.catalog.confirmed().await.map_err(trouble)?;
             rules = self.rules_and_lists(&snapshot).await?;
         }
+        self.screen(troubles).await;
         self.retag_excluded().await;
         earlier_settings::apply(ledger.snapshot(), &mut self.to_read);
         self.compare_gaps(&ledger).await?;
@@ -249,6 +251,25 @@ impl Job {
     async fn rules_and_lists(&mut self, snapshot: &Snapshot) -> Result<RuleSet, Outcome> {
         self.watcher = self.node.rules.lists().watcher(snapshot).await.map_err(trouble)?;
         self.node.rules.for_snapshot(snapshot).await.map_err(trouble)
+    }
+
+    async fn screen(&mut self, troubles: u8) {
+        let files = Vec::from_iter(self.to_read.extract_if(.., |it| screening::is_due(it)));
+        if files.is_empty() {
+            return;
+        }
+        // No thread waits for these, so other jobs may have them meanwhile.
+        let take_slot = self.slot.take().map(|slot| slot.copier());
+        for (file, finding) in screening::screen(&self.node, files, troubles).await {
+            match finding {
+                None => self.to_read.push(file),
+                Some(Finding::AtFault(failure)) => self.set_aside(file, Ok(failure), false),
+                Some(Finding::Unavailable(error)) => self.outcomes[file.position] = Some(trouble(error)),
+            }
+        }
+        self.to_read.sort_by_key(|file| file.position);
+        self.put_back_later_parts();
+        self.slot = take_slot.map(|take| take());
     }
 
     async fn retag_excluded(&mut self) {
@@ -731,12 +752,17 @@ impl Job {
     }
 
     fn give_up(&mut self, admitted: Admitted, fault: Fault) {
-        let LeasedFile { task, troubles, .. } = &admitted.leased;
         let is_missing = matches!(fault, Fault::Store(ReadError::Missing));
+        let verdict = judge(fault, admitted.leased.troubles);
+        self.set_aside(admitted, verdict, is_missing);
+    }
+
+    fn set_aside(&mut self, admitted: Admitted, verdict: Result<Failure, Outcome>, is_missing: bool) {
+        let task = &admitted.leased.task;
         // Another file under its key does not bring it back. A source that has taken that over would erase this one.
         let gone = is_missing || admitted.replaces.as_ref().is_some_and(|it| it.facts.gone);
         let is_reindexed = matches!(task.reason, Reason::Reindex { .. });
-        match judge(fault, *troubles) {
+        match verdict {
             // The lines that it has are worth more than an entry that says it failed.
             Ok(failure) if is_reindexed => {
                 self.amend(&admitted, Amend::Keep { kept: failure.into_kept(), gone }, Outcome::Done)
@@ -899,7 +925,7 @@ fn judge(fault: Fault, troubles: u8) -> Result<Failure, Outcome> {
         Fault::Store(ReadError::Archived) => {
             Ok(Failure::Unreadable("archived: restore it to have it indexed".into()))
         }
-        Fault::Store(error @ ReadError::Denied(_)) if troubles >= TROUBLES_UNTIL_DENIED => {
+        Fault::Store(error @ ReadError::Denied(_)) if troubles >= TROUBLES_UNTIL_FAILED => {
             Ok(Failure::Unreadable(error.to_string()))
         }
         Fault::Store(error) => Err(trouble(error)),

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use super::breadcrumbs::Breadcrumbs;
 use super::out_of_sight;
 use crate::node::{Node, RETRY_PAUSE};
+use crate::patience::PatienceBySource;
 use crate::pipeline::fetch::fetched::{Tell, Teller};
 use crate::pipeline::fetch::fetcher::Fetcher;
 use crate::pipeline::fetch::tools::Tools;
@@ -23,7 +24,9 @@ use crate::pipeline::index::stripes::{self, STRIPE, StripeRequest};
 use crate::pipeline::job::Job;
 use crate::pipeline::threads::pool::Pool;
 use crate::pipeline::threads::workload::{Slot, Taken, Workload};
-use crate::protocol::{Claim, Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want};
+use crate::protocol::{
+    Claim, Finish, Heartbeat, Lags, Lane, Lease, LeaseId, LeasedFile, Want, fewest_troubles,
+};
 use crate::task::{Outcome, Task};
 use crate::{lag_relay, timeline};
 
@@ -212,6 +215,7 @@ impl Worker {
     ) {
         let (lease, fetched) = (claim.lease.id, teller.watch(&claim.lease.files));
         tools.fetcher.fetched = fetched.clone();
+        tools.fetcher.patience = Some(PatienceBySource::after(fewest_troubles(&claim.lease.files)).into());
         let began = self.node.catalog.latest().seq();
         self.held.lock().insert(lease);
         let _holding = Holding(self.clone(), lease);
