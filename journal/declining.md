@@ -24,4 +24,4 @@ Loops that panic are started again, the catalog's too: its state is a series of 
 
 Collection, retention, cold storage, rebuilding and the chores of alerts only logged their failures, so one node that could not read segments kept a damaged one from being rebuilt for good.
 Now they are declined after 20 s of failed rounds. Some have a round only every ten minutes. So their failures count however far apart they are, and the decline lasts two rounds,
-or the next node would never have its turn. A round that hangs is not declined, since a sound one may take days. Indexing again, and carrying out a change of settings, still only log.
+or the next node would never have its turn. A round that hangs is not declined, since a sound one may take days. Indexing again, and carrying out a change of settings, have since joined them.
