@@ -31,6 +31,18 @@ Storing the line once looked like enough. But an alert's two IDs and its trace a
 is 96 GB of hashing, and it grows with the square of the line's length, since a longer line holds more entries. So from format 7 on, a **list's** alert on a line of
 over 64 KiB hashes a digest of the line in its place. Rules keep their IDs, since their number does not grow with the line. A file's history looks for both forms.
 
+With that gone, the second case was still slow, and a profile showed [the matcher scanning the line for each address](bugs/line_of_many_addresses_is_scanned_for_each.md).
+
+## The result
+
+On a node of one core, in a build with debug assertions, on a busy machine:
+
+| Input | Before | Peak memory now |
+|---|---|--:|
+| Two lines of 0.9 MB, 3,000 rules | Killed at 2 GB | 156 MB |
+| One line of 2 MB, 16,000 entries | Killed at 2 GB | 197 MB |
+| 30,000 short lines, 1,500 rules | Killed at 2 GB | 667 MB, with all 45 million alerts recorded |
+
 ## What it costs
 
 - A section with shared lines takes two requests, and a damaged page makes stand-ins of every section that needs it.

@@ -1,5 +1,7 @@
 //! Short queries that would take long to read are refused before that time is spent.
 
+use std::net::Ipv4Addr;
+
 use spoor_query::{
     Expr, IndicatorList, IndicatorMatcher, MAX_REGEX_BYTES, Matcher, SweepBuffers, Test, parse,
 };
@@ -41,4 +43,14 @@ fn a_line_of_very_many_listed_urls_does_not_try_each_host_with_each_path() {
     let found =
         matcher.find(&Parser::default().parse_line(line.as_bytes()), &mut SweepBuffers::default()).len();
     assert_eq!((found, matcher.hosts_compiled()), (60_000, 0));
+}
+
+#[test]
+fn a_long_line_is_not_gone_through_again_for_each_listed_address_in_it() {
+    let addresses = Vec::from_iter((0..100_000).map(|at| Ipv4Addr::from(0x6440_0000 + at).to_string()));
+    let line = addresses.join(&" and then ".repeat(20));
+    let matcher = IndicatorMatcher::new(&IndicatorList::from_items(addresses).unwrap().indicators);
+    let found =
+        matcher.find(&Parser::default().parse_line(line.as_bytes()), &mut SweepBuffers::default()).len();
+    assert_eq!(found, 100_000);
 }

@@ -31,6 +31,8 @@ use crate::{Block, Field, FieldPath, Kind, RawRecord, Value, decode, encodings, 
 #[derive(Default)]
 pub struct Parser {
     parsed: OnceCell<Box<Table>>,
+    /// It takes a scan of the line, and a matcher may ask for the text once for each thing that it finds there.
+    is_all_in_raw: OnceCell<bool>,
     spare: Cell<Option<Box<Table>>>,
     inner_line: Cell<Vec<u8>>,
     schemas: RefCell<Schemas>,
@@ -65,6 +67,7 @@ impl Parser {
         if let Some(table) = self.parsed.take() {
             self.spare.set(Some(table));
         }
+        self.is_all_in_raw.take();
         self.time.take();
         self.schema.take();
         Record {
@@ -403,7 +406,9 @@ impl<'a> Record<'a> {
     /// One string that holds every piece, scalar and reading, each adjoined by no letter or digit.
     #[inline(always)]
     pub fn text(&self) -> &'a [u8] {
-        if self.parser.parsed.get().is_none() && self.is_all_in_raw() {
+        if self.parser.parsed.get().is_none()
+            && *self.parser.is_all_in_raw.get_or_init(|| self.is_all_in_raw())
+        {
             return self.raw;
         }
         let view = self.view();
