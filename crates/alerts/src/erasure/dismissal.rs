@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH};
+use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH, Snapshot};
 use spoor_model::rotation::former_names;
 use spoor_model::{ObjectId, ObjectKind, SourceId, TimeRange};
 use xxhash_rust::xxh3::xxh3_64;
@@ -53,13 +53,30 @@ impl OwnMatches {
     }
 }
 
+/// A scheduled rule's alert has the name that a search gave its line, which the file's entry never learns of. That is its present
+/// or its first, in its source or in the one that this was split from.
+fn names_in_searches(entry: &FileEntry, snapshot: &Snapshot) -> Vec<String> {
+    let stream = entry.facts.stream.iter();
+    let others = stream.flat_map(|it| it.first_name.iter().chain(&it.links)).map(String::as_str);
+    let mut names = Vec::from_iter(others.chain([entry.name()]).map(str::to_owned));
+    if let Some(own) = snapshot.source(entry.file.source).map(|it| &it.source)
+        && let Some(outer) = own.settings.split_from.as_ref().and_then(|name| snapshot.source_named(name))
+        && let Some(folder) = own.url.strip_prefix(&outer.source.url)
+    {
+        let in_outer =
+            |name| Lineage::name_in(&outer.source.name, &format!("{}/{name}", folder.trim_matches('/')));
+        names.extend(Vec::from_iter(names.iter().map(in_outer)));
+    }
+    names
+}
+
 impl Dismissed {
-    fn of(entry: &FileEntry, own: Option<ObjectId>) -> Self {
+    fn of(entry: &FileEntry, snapshot: &Snapshot, own: Option<ObjectId>) -> Self {
         let stream = entry.facts.stream.as_ref();
         let alerted_as = stream.map_or_else(|| former_names(entry.name()), |it| it.alerted_as.clone());
         Self {
             source: entry.file.source,
-            names: alerted_as.into_iter().chain([entry.name().to_owned()]).collect(),
+            names: alerted_as.into_iter().chain(names_in_searches(entry, snapshot)).collect(),
             time: entry.time(),
             states_its_times: !entry.stated().is_empty(),
             batches: entry.alerts.iter().copied().collect(),
@@ -128,19 +145,23 @@ impl Dismissed {
         Ok(())
     }
 
-    /// Likewise, those that are its own.
+    pub async fn own_matches(&self, backend: &Backend) -> Result<OwnMatches> {
+        match self.own.0 {
+            Some(blob) => backend.read_packed(ObjectKind::Blob, blob, None).await,
+            // 0.5.0 noted none.
+            None => Ok(OwnMatches::AllBut(Vec::new())),
+        }
+    }
+
+    /// Gives those of the matches under its names that are its own.
     pub async fn each_own_match(
         &self,
+        own: &OwnMatches,
         backend: &Backend,
         ledger: &Ledger,
         mut meet: impl FnMut(&RecordedBatch, (SourceId, &str), Entry),
     ) -> Result<()> {
-        let own = match self.own.0 {
-            Some(blob) => backend.read_packed(ObjectKind::Blob, blob, None).await?,
-            // 0.5.0 noted none.
-            None => OwnMatches::AllBut(Vec::new()),
-        };
-        let is_own = |entry: &Entry| match &own {
+        let is_own = |entry: &Entry| match own {
             OwnMatches::Texts(hashes) => hashes.contains(&xxh3_64(entry.raw.as_bytes())),
             OwnMatches::AllBut(given) => {
                 (self.time.contains(entry.time) || !self.states_its_times)
@@ -188,7 +209,8 @@ impl RuleBook {
     /// An entry does not list the alerts of scheduled rules.
     pub async fn may_have_alerted(&self, ledger: &Ledger, entry: &FileEntry) -> Result<bool> {
         Ok(!entry.alerts.is_empty()
-            || entry.records() > 0 && !self.match_finder(ledger, entry).await?.matches.is_empty())
+            || (entry.records() > 0 || entry.is_gap())
+                && !self.match_finder(ledger, entry).await?.matches.is_empty())
     }
 
     pub async fn match_finder(&self, ledger: &Ledger, entry: &FileEntry) -> Result<MatchFinder> {
@@ -197,7 +219,7 @@ impl RuleBook {
             finder.matched.add(&entry.raw);
             finder.matches.entry(entry.record).or_default().insert(entry.raw.to_string());
         };
-        let mut dismissed = Dismissed::of(entry, None);
+        let mut dismissed = Dismissed::of(entry, ledger.snapshot(), None);
         dismissed.add_periods(self, ledger).await?;
         dismissed.each_named_match(self.backend(), ledger, add).await?;
         Ok(finder)
@@ -223,7 +245,7 @@ impl RuleBook {
 async fn note_of(backend: &Backend, entry: &FileEntry, own: &OwnMatches) -> Result<RegisterUpdate> {
     let blob = backend.new_object();
     backend.upload(ObjectKind::Blob, blob, pack(own).into()).await?;
-    let value = encode(&Dismissed::of(entry, Some(blob))).into();
+    let value = encode(&Dismissed::of(entry, &backend.catalog.latest(), Some(blob))).into();
     let name = format!("{PREFIX}{:x}", backend.environment.random());
     Ok(RegisterUpdate { name, expected: None, change: RegisterChange::Set { value, blobs: vec![blob] } })
 }

@@ -79,6 +79,8 @@ pub(crate) async fn carry_out(
 struct Suspect {
     /// A counting rule's alert may show it, in any later batch.
     was_counted: bool,
+    /// It was recorded under a shorter retention, and no copy has shown that it is the dismissed text's.
+    may_have_stayed_expired: bool,
     sources: BTreeSet<SourceId>,
     /// Theirs as the alerts have them, which alone tell the lines of a rule that searches several sources apart.
     source_names: BTreeSet<String>,
@@ -93,7 +95,10 @@ impl Dismissed {
     /// Erases what it can, and fails if a gap leaves a line in doubt.
     async fn erase(&self, backend: &Backend, book: &RuleBook, search: &LineSearch) -> Result<()> {
         let ledger = backend.catalog.confirmed_ledger().await?;
-        let mut lines = Suspects::new();
+        let (own, mut lines) = (self.own_matches(backend).await?, Suspects::new());
+        // The earliest releases did not note when.
+        let lengthened_at =
+            ledger.snapshot().source(self.source).map(|it| it.bound_moved_back).filter(|it| *it > 0);
         let add =
             |batch: &RecordedBatch, source: (SourceId, &str), Entry { time, raw, tallies, counted, .. }| {
                 let line = lines.entry(raw.to_string()).or_default();
@@ -101,10 +106,12 @@ impl Dismissed {
                 line.source_names.insert(source.1.to_owned());
                 line.objects.insert(batch.meta.object);
                 line.times.insert(time);
+                line.may_have_stayed_expired |=
+                    matches!(own, OwnMatches::AllBut(_)) && lengthened_at.is_none_or(|it| batch.seq <= it);
                 line.was_counted |= !tallies.is_empty() || matches!(counted, Counted::Sighted(_));
                 line.batches.insert(batch.position);
             };
-        self.each_own_match(backend, &ledger, add).await?;
+        self.each_own_match(&own, backend, &ledger, add).await?;
         let (alerted_in, mut doubt) =
             (BTreeSet::from_iter(lines.values().flat_map(|it| it.sources.clone())), None);
         for source in self.holders(ledger.snapshot(), &alerted_in) {
@@ -197,8 +204,11 @@ impl Dismissed {
         lines: &mut Suspects,
     ) -> Result<Option<String>> {
         if let Some(state) = ledger.snapshot().source(source).filter(|_| source == self.source) {
-            let bound = state.searchable_from().max(state.once_retained_from.unwrap_or(Timestamp::MIN));
-            lines.retain(|_, line| !self.states_its_times || line.times.iter().all(|time| bound <= *time));
+            lines.retain(|_, line| {
+                let earlier = state.once_retained_from.filter(|_| line.may_have_stayed_expired);
+                let bound = state.searchable_from().max(earlier.unwrap_or(Timestamp::MIN));
+                !self.states_its_times || line.times.iter().all(|time| bound <= *time)
+            });
         }
         let (mut files, mut doubt) = (ledger.troubled_files(source), None);
         while let Some(file) = files.try_next().await? {

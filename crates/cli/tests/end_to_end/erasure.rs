@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::ledger::holders_of_the_secret;
+use crate::reading::gzip;
 use crate::user::{User, eventually};
 
 const RULES: &str = "id: word\nquery: password\n---\n\
@@ -253,4 +254,37 @@ async fn known_issue_an_erased_line_leaves_a_scheduled_rules_rows() {
 #[ignore = "the batches of a scheduled rule are found by the IDs of the saved rules"]
 async fn known_issue_an_erased_line_leaves_the_alerts_of_a_scheduled_rule_that_was_removed() {
     assert!(!outlasts_erasure(TIMED, &["rule", "remove", "timed"]).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_only_a_scheduled_rule_matched_is_erased_after_a_rotation_and_without_a_copy() {
+    for (first, last) in [("app.log", "app.log.1"), ("app.gz", "app.gz")] {
+        let user = User::new().await;
+        user.add_rules(TIMED).await;
+        let lines = recent_lines("hunter2");
+        user.land(first, if first == last { gzip(&lines.concat()) } else { lines.concat().into() }).await;
+        user.alerts("timed", 1).await;
+        std::fs::rename(user.path("logs").join(first), user.path("logs").join(last)).unwrap();
+        user.cluster.wait_until_indexed().await.unwrap();
+        user.land(last, lines.concat().replace(&lines[1], "")).await;
+        user.ok(&["source", "dismiss", "logs", last]).await;
+        user.ok(&["source", "reindex", "logs"]).await;
+        eventually(first, async || user.alerts("timed", 1).await[0]["raw"] == "(erased)").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_is_older_than_an_earlier_retention_is_erased() {
+    let user = User::new().await;
+    user.add_rules(PLAIN.trim_end_matches("---\n")).await;
+    let now = jiff::Timestamp::now();
+    user.land("today.log", format!("{now} fine\n")).await;
+    for days in ["7d", "365d"] {
+        user.ok(&["source", "set", "logs", "--retention", days]).await;
+        user.cluster.wait_until_indexed().await.unwrap();
+    }
+    let line = |(ago, text)| format!("{} {text}\n", now - jiff::SignedDuration::from_hours(ago));
+    let lines = [(404, "fine"), (403, "hunter2"), (402, "calm"), (401, "end")].map(line);
+    user.land("app.log", lines.concat()).await;
+    erase_second(&user, &lines).await;
 }
