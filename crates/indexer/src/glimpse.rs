@@ -132,7 +132,7 @@ impl Glimpse {
         pieces.extend(last.filter(|it| it.is_end));
         let runs = runs_of(&stretches);
         if is_too_much || runs.len() > PARTS_MAX {
-            return Ok(Self { lines: u64::MAX, from, sixth: Some(Sixth::default()), ..Self::default() });
+            return Ok(Self { from, ..Self::of_unknown_lines() });
         }
         Ok(Self {
             runs: runs.iter().map(|run| run.iter().copied().fold(0, u64::wrapping_add)).collect(),
@@ -147,7 +147,12 @@ impl Glimpse {
 
     /// Of a whole text that only the same bytes can prove.
     pub fn of_bytes(bytes: Mark) -> Self {
-        Self { lines: u64::MAX, sixth: Some(Sixth::default()), ..Self::default() }.with_bytes(bytes)
+        Self::of_unknown_lines().with_bytes(bytes)
+    }
+
+    /// No text has it, so its version is a gap unless it is read itself.
+    pub fn of_unknown_lines() -> Self {
+        Self { lines: u64::MAX, sixth: Some(Sixth::default()), ..Self::default() }
     }
 
     /// `None` unless it has text, and not too much.

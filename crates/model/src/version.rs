@@ -12,6 +12,8 @@ use crate::Timestamp;
 
 /// Releases up to 0.3.0 stored only the tag's text, so the ID follows in the same string. No HTTP header can hold this.
 const BEFORE_ID: char = '\n';
+/// Likewise, from format 7 on.
+const BEFORE_MD5: char = '\r';
 /// No ETag has a space.
 const APPEND_BLOB: &str = "append ";
 
@@ -20,6 +22,9 @@ pub struct FileVersion {
     /// Every read for indexing is conditional on this.
     pub etag: Tag,
     pub id: Option<VersionId>,
+    /// Azure's tags say when a blob was written, and nothing of its bytes. This is what it says of those, which may be only its
+    /// uploader's word. So it proves nothing until bytes are found that have it.
+    pub md5: Option<[u8; 16]>,
     pub size: u64,
     pub modified: Timestamp,
 }
@@ -132,12 +137,27 @@ impl Serialize for Tag {
 impl FileVersion {
     /// As a listing gives it.
     pub fn new(etag: impl Into<Tag>, size: u64, modified: Timestamp) -> Self {
-        Self { etag: etag.into(), id: None, size, modified }
+        Self { etag: etag.into(), id: None, md5: None, size, modified }
     }
 
     /// Uploading the same bytes again changes only `modified` and `id`.
     pub fn same_content(&self, other: &Self) -> bool {
         self.etag == other.etag && self.size == other.size
+    }
+
+    /// Whether its store gives both one MD5, as it does when only a blob's metadata has changed.
+    pub fn is_said_to_equal(&self, other: &Self) -> bool {
+        self.md5.is_some() && (self.md5, self.size) == (other.md5, other.size)
+    }
+
+    /// Creation times are in seconds. So until then, an append blob that takes this one's place looks as if it had grown.
+    pub fn can_be_mistaken_until(&self) -> Timestamp {
+        match self.etag {
+            Tag::AppendBlob { created, .. } if self.modified.seconds() <= created => {
+                Timestamp::from_seconds(created + 1)
+            }
+            _ => Timestamp::MIN,
+        }
     }
 
     /// Whether a local file has been written to, and is no shorter for it.
@@ -165,10 +185,13 @@ struct Stored<'a> {
 
 impl Serialize for FileVersion {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let etag = match &self.id {
-            Some(VersionId(id)) => format!("{}{BEFORE_ID}{id}", self.etag.text()).into(),
-            None => self.etag.text(),
-        };
+        let mut etag = self.etag.text();
+        if let Some(VersionId(id)) = &self.id {
+            etag = format!("{etag}{BEFORE_ID}{id}").into();
+        }
+        if let Some(md5) = self.md5 {
+            etag = format!("{etag}{BEFORE_MD5}{:x}", u128::from_be_bytes(md5)).into();
+        }
         Stored { etag, size: self.size, modified: self.modified }.serialize(serializer)
     }
 }
@@ -176,10 +199,11 @@ impl Serialize for FileVersion {
 impl<'de> Deserialize<'de> for FileVersion {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let Stored { etag, size, modified } = Stored::deserialize(deserializer)?;
-        Ok(match etag.split_once(BEFORE_ID) {
-            Some((etag, id)) => Self { id: Some(VersionId(id.into())), ..Self::new(etag, size, modified) },
-            None => Self::new(etag.into_owned(), size, modified),
-        })
+        let mut etag = etag.into_owned();
+        let mut take_from = |mark| etag.find(mark).map(|at| etag.drain(at..).skip(1).collect::<String>());
+        let md5 = take_from(BEFORE_MD5).and_then(|it| u128::from_str_radix(&it, 16).ok());
+        let id = take_from(BEFORE_ID).map(|id| VersionId(id.into()));
+        Ok(Self { id, md5: md5.map(u128::to_be_bytes), ..Self::new(etag, size, modified) })
     }
 }
 
@@ -204,8 +228,11 @@ mod tests {
             assert_eq!(postcard::to_stdvec(&version).unwrap(), stored);
             assert_eq!(postcard::to_stdvec(&version.etag), postcard::to_stdvec(text));
 
-            let with_id = FileVersion { id: Some(VersionId("3/L4kq-tJl.40+Nr".into())), ..version };
-            assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&with_id).unwrap()), Ok(with_id));
+            let (id, md5) = (Some(VersionId("3/L4kq-tJl.40+Nr".into())), Some([7; 16]));
+            for (id, md5) in [(id.clone(), None), (None, md5), (id, md5)] {
+                let more = FileVersion { id, md5, ..version.clone() };
+                assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&more).unwrap()), Ok(more));
+            }
         }
     }
 }

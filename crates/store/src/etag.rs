@@ -1,9 +1,11 @@
-//! Whether some bytes are those that S3 gave an ETag: their MD5, or for an upload in parts that of the parts' MD5s.
+//! Whether some bytes are those of a version, by the MD5 that its store gave for it. That of an upload in parts to S3 is the
+//! MD5 of the parts' MD5s.
 
 use std::cmp::Reverse;
 use std::io;
 
 use md5::{Digest, Md5};
+use spoor_model::FileVersion;
 
 /// An ETag tells how many parts there were, but not their size. Each size costs one pass of MD5.
 const PART_SIZES_MAX: usize = 16;
@@ -31,8 +33,12 @@ fn part_sizes(size: u64, parts: u64) -> Vec<u64> {
 }
 
 impl EtagCheck {
-    /// `None` for an ETag of another form.
-    pub fn of(etag: &str, size: u64) -> Option<Self> {
+    /// `None` if its store gives no MD5.
+    pub fn of(version: &FileVersion) -> Option<Self> {
+        Self::of_etag(&version.md5.map_or(version.etag.text(), |it| hex::encode(it).into()), version.size)
+    }
+
+    fn of_etag(etag: &str, size: u64) -> Option<Self> {
         let mut halves = etag.trim_matches('"').splitn(2, '-');
         let digest = hex::decode(halves.next()?).ok().filter(|it| it.len() == 16 && size > 0)?;
         let parts = halves.next().map(str::parse::<std::num::NonZeroU64>).transpose().ok()?;
@@ -83,7 +89,7 @@ fn bytes_fit_the_etag_of_any_usual_upload_and_no_other_bytes_do() {
         let etags = [1 << 20, 1_000_000, 8 << 20].map(|size| in_parts(bytes, size));
         for etag in etags.iter().chain([&hex::encode(Md5::digest(bytes))]) {
             let fits = |first| {
-                let mut check = EtagCheck::of(etag, bytes.len() as u64).unwrap();
+                let mut check = EtagCheck::of_etag(etag, bytes.len() as u64).unwrap();
                 for piece in [&[first][..]].into_iter().chain(bytes[1..].chunks(700_001)) {
                     io::Write::write_all(&mut check, piece).unwrap();
                 }

@@ -9,6 +9,7 @@ use object_store::{Error, ObjectMeta, ObjectStoreExt, Result};
 use spoor_model::{FileVersion, Timestamp};
 use tokio::time::{Instant, sleep_until};
 
+use crate::azure::Md5;
 use crate::{ReadError, Store, object_path};
 
 type Listing = BoxStream<'static, Result<ObjectMeta>>;
@@ -20,7 +21,8 @@ tokio::task_local! {
 /// As a listing or a HEAD gives it, without any ID.
 pub fn version_of(meta: &ObjectMeta) -> FileVersion {
     let modified = Timestamp(meta.last_modified.timestamp_nanos_opt().unwrap_or_default());
-    FileVersion::new(meta.e_tag.as_deref().unwrap_or_default(), meta.size, modified)
+    let md5 = meta.version.as_deref().and_then(Md5::in_place_of_id);
+    FileVersion { md5, ..FileVersion::new(meta.e_tag.as_deref().unwrap_or_default(), meta.size, modified) }
 }
 
 pub(crate) fn note_page() {

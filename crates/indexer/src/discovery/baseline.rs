@@ -125,8 +125,9 @@ impl Baseline {
     /// Whether it is known to have been there, whatever later listings have said.
     pub fn names(&self, file: &ListedFile) -> bool {
         let Self::Listed(fingerprints) = self else { return false };
-        let mut own = [file.fingerprint()].into_iter().chain(file.fingerprint_under_any_name());
-        own.any(|print| fingerprints.binary_search(&print).is_ok())
+        let own =
+            [Some(file.fingerprint()), file.fingerprint_under_any_name(), file.fingerprint_under_any_tag()];
+        own.into_iter().flatten().any(|print| fingerprints.binary_search(&print).is_ok())
     }
 
     /// Whether it is known not to have been there.
@@ -344,14 +345,15 @@ async fn note_old_logs(
 /// `None` if the source is too large.
 async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Result<Option<Vec<u64>>, String> {
     let (started, mut fingerprints, mut next) = (Instant::now(), Vec::new(), Some(String::new()));
-    // The local files that are too old to be noted one by one must still be known after a rename.
-    let mut older = Vec::new();
+    // Files must still be known after a rename, or a change of their metadata. The newest local ones are noted one by one.
+    let mut aliases = Vec::new();
     while let Some(after) = next {
         if started.elapsed() >= limit || fingerprints.len() > FINGERPRINTS_MAX {
             return Ok(None);
         }
         let page = lister.page(&after, None, started).await?;
         fingerprints.extend(page.files.iter().map(ListedFile::fingerprint));
+        aliases.extend(page.files.iter().filter_map(ListedFile::fingerprint_under_any_tag));
         newest
             .indexes
             .extend(page.files.iter().filter_map(ListedFile::folder_if_index_head).map(str::to_owned));
@@ -364,7 +366,7 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
             if newest.files.len() > OldLogs::MOST
                 && let Some((modified, key, size, Some(print))) = newest.files.pop_first()
             {
-                older.push(print);
+                aliases.push(print);
                 newest.older.push(older_file_fingerprint(&key, modified, size));
                 newest.older_keys.push((modified, key));
             }
@@ -372,7 +374,7 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
         newest.skipped.extend(page.skipped.into_iter().filter(|key| has_drafts_name(key)));
         next = page.rest_after;
     }
-    fingerprints.append(&mut older);
+    fingerprints.append(&mut aliases);
     fingerprints.sort_unstable();
     Ok(Some(fingerprints))
 }

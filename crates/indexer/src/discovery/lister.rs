@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use spoor_catalog::{Catalog, SEVENTH};
 use spoor_model::{Source, SourceSettings, Timestamp};
 use spoor_net::Services;
 use spoor_store::{
@@ -35,6 +36,7 @@ const LISTING_WEIGHT_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Lister {
     store: Store,
+    catalog: Catalog,
     hedger: Hedger,
     /// Only AWS is known to list rightly from any key.
     starts_at_any_key: bool,
@@ -144,6 +146,7 @@ impl Lister {
             other_nodes: root.as_ref().map(|root| (node.views(&root.to_string_lossy()), globs)),
             own_objects: Some(OwnObjects::new(store.clone(), root)),
             store,
+            catalog: node.catalog.clone(),
             hedger: Hedger::default(),
             starts_at_any_key,
             bucket_page_files: node.config.bucket_page_files,
@@ -280,7 +283,7 @@ impl Lister {
             _ => list_folder_by_folder(&self.store, after, through),
         };
         let (mut listing, mut page, mut jumped) = (list(after), Page::default(), false);
-        while let Some(file) = listing.try_next().await?.map(ListedFile::from) {
+        while let Some(file) = listing.try_next().await?.map(|meta| self.listed(meta)) {
             if through.is_some_and(|through| *file.key > *through) {
                 break;
             }
@@ -300,6 +303,12 @@ impl Lister {
         page.files.sort_by(|a, b| a.key.cmp(&b.key));
         page.files.dedup_by(|a, b| a.key == b.key);
         Ok(page)
+    }
+
+    fn listed(&self, meta: ObjectMeta) -> ListedFile {
+        let mut file = ListedFile::from(meta);
+        file.version.md5.take_if(|_| self.catalog.format() < SEVENTH);
+        file
     }
 
     /// The file as a bucket's listing shows it, which may differ from what a HEAD says.
@@ -360,10 +369,8 @@ impl Lister {
             return Ok(Some(ListedFile { key, version, landed_by, obstacle: None }));
         }
         match self.hedger.run(0, |_| self.store.head(&path)).await.map_err(ReadError::from) {
-            Ok(meta) => {
-                Ok(Some(ListedFile { key: key.to_owned(), ..meta.into() })
-                    .filter(|it| !it.is_folder_marker()))
-            }
+            Ok(meta) => Ok(Some(ListedFile { key: key.to_owned(), ..self.listed(meta) })
+                .filter(|it| !it.is_folder_marker())),
             Err(ReadError::Missing) => Ok(None),
             Err(error) => Err(error),
         }

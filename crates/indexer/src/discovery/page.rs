@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use spoor_model::{FileVersion, Tag, Timestamp};
 use spoor_net::NodeAddress;
 use spoor_store::{is_addressable, object_key, version_of};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(super) use crate::versions::fingerprint::{content_hash, fingerprint};
 use crate::views::{FolderId, prevails};
@@ -65,7 +65,13 @@ impl ListedFile {
         fingerprint(&self.key, &self.version)
     }
 
-    /// Of a local file's inode, date and size. Baselines store these too.
+    /// Of a blob's key and MD5, which stay when its metadata changes. Baselines store these too.
+    pub fn fingerprint_under_any_tag(&self) -> Option<u64> {
+        let FileVersion { md5, size, .. } = self.version;
+        md5.map(|md5| xxh3_64_with_seed(self.key.as_bytes(), xxh3_64_with_seed(&md5, size)))
+    }
+
+    /// Of a local file's inode, date and size. Likewise.
     pub fn fingerprint_under_any_name(&self) -> Option<u64> {
         self.version.etag.inode().map(|_| xxh3_64(self.version.etag.text().as_bytes()))
     }

@@ -14,7 +14,6 @@ use super::heirs::Heirs;
 use super::page::content_hash;
 use super::ranges::Room;
 use crate::age::Age;
-use crate::glimpse::Glimpse;
 use crate::pipeline::earlier_keys;
 use crate::protocol::{Found, LATE_AFTER, Offer};
 use crate::task::{Outcome, Reason, Task};
@@ -228,6 +227,12 @@ impl Pending {
         let (key, mut entry) = (task.key.clone(), self.new_entry(task, age, seen, now));
         if let Some(before) = self.entries.get(&key).filter(|it| !stands_for(&entry.task, &it.task)) {
             let has_grown = has_grown_to(&before.task, &entry.task);
+            // New metadata gives a blob a new tag and date, and no new line.
+            if before.task.reason == Reason::Historical
+                && before.task.version.is_said_to_equal(&entry.task.version)
+            {
+                entry.task.reason = Reason::Historical;
+            }
             self.note_ousting(&key, has_grown, now);
         } else if let Some(same) = self.entries.get(&key).filter(|it| it.task.same_work(&entry.task)) {
             entry.task.glimpse = entry.task.glimpse.or(same.task.glimpse.clone());
@@ -370,10 +375,7 @@ impl Pending {
     /// An object is read in exactly the version that was offered. An append blob is read as it is by then, so the lines that
     /// were noted of it must still be found.
     fn note_read(&mut self, task: &Task, now: Instant) {
-        let is_in_doubt = |Entry { task, .. }: &Entry| {
-            let can_be_found = |it: &Glimpse| it.has_lines() || it.bytes().is_some();
-            task.version.etag.is_of_append_blob() && task.glimpse.as_deref().is_some_and(can_be_found)
-        };
+        let is_in_doubt = |it: &Entry| it.task.version.etag.is_of_append_blob() && it.task.glimpse.is_some();
         let present = self.entries.get(&task.key).filter(|it| it.task.same_work(task));
         let (is_present, version) = (present.is_some(), version_key(task));
         if present.is_some_and(is_in_doubt) {
@@ -908,6 +910,7 @@ impl Pending {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::glimpse::Glimpse;
     use crate::task::example;
 
     const SECOND: Duration = Duration::from_secs(1);

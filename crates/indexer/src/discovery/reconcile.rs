@@ -1,7 +1,7 @@
 //! Compares what the store has with what the ledger has.
 
 pub(super) mod first_looks;
-mod hourly_logs;
+mod growing_blobs;
 pub(super) mod losses;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -85,7 +85,7 @@ pub(super) struct Reconciler {
     has_seen_ids: AtomicBool,
     absences: Mutex<Absences>,
     mapped: Arc<MappedLogs>,
-    hourly_looks: hourly_logs::Looks,
+    blob_looks: growing_blobs::Looks,
     views: Arc<Views>,
     /// The fingerprints of the files that were last hidden under each key.
     hidden: Mutex<HashMap<String, Vec<u64>>>,
@@ -160,7 +160,7 @@ impl Reconciler {
             census_taker: mark.is_some().then(|| node.environment.random()),
             end_of_history: Mutex::new(mark),
             views: node.views(&source.url),
-            hourly_looks: Default::default(),
+            blob_looks: Default::default(),
             hidden: Default::default(),
             tried: Default::default(),
             recording: Default::default(),
@@ -221,6 +221,7 @@ impl Reconciler {
         if scan.seen.is_none() {
             self.views.ask_all_again();
         }
+        let began = Instant::now();
         let page = self.lister.page(&scan.after, scan.through.as_deref(), scan.due).await?;
         if let Some(other) = &page.better_seen_by {
             self.give_way(self.views.complaint(other))?;
@@ -269,6 +270,7 @@ impl Reconciler {
         self.record_too_old(&pairs, has_landed).await?;
         // Trying those may take long, and is left to the duty of rechecking.
         pairs.retain(|(file, entry)| !entry.as_ref().is_some_and(|it| keeps_failing(it, &file.version)));
+        self.look_at_growing_blobs(&mut pairs, began).await;
         let Looked { mut tasks, missed } =
             self.tasks(pairs, has_landed, scan.last_listing.as_deref(), &early).await;
         let unfound = BTreeSet::from_iter(missed.iter().map(|it| fingerprint(&it.key, &it.version)));
@@ -493,8 +495,9 @@ impl Reconciler {
             file.obstacle.is_some()
                 && entry.as_ref().is_none_or(|entry| entry.outcome == FileOutcome::Forgotten)
         };
-        let (blocked, pairs): (_, Vec<_>) = pairs.into_iter().partition(is_blocked);
+        let (blocked, mut pairs): (_, Vec<_>) = pairs.into_iter().partition(is_blocked);
         self.record_obstacles(blocked).await?;
+        self.look_at_growing_blobs(&mut pairs, as_of).await;
         let (new, others) = pairs.into_iter().partition(|(file, _)| new_keys.contains(&file.key));
         let mut tasks = self.tasks(new, |_| true, Some(&[]), &early).await.tasks;
         tasks.extend(self.tasks(others, |_| false, None, &early).await.tasks);
@@ -814,12 +817,11 @@ impl Reconciler {
     /// `has_landed` says that an earlier listing lacked a file. `seen` has the sorted fingerprints of all that the last found.
     async fn tasks(
         &self,
-        mut pairs: Vec<Pair>,
+        pairs: Vec<Pair>,
         has_landed: impl Fn(&ListedFile) -> bool,
         seen: Option<&[u64]>,
         early: &EarlyLooks,
     ) -> Looked {
-        self.look_at_hourly_logs(&mut pairs).await;
         let (mut tasks, mut unreadable, snapshot) = (Vec::new(), Vec::new(), self.node.catalog.latest());
         let Some(state) = snapshot.source(self.source.id) else { return Looked::default() };
         let under = |retained_from| Review { retained_from, ..self.review() };
@@ -893,7 +895,7 @@ impl Reconciler {
             known
                 .extend(entry.iter().filter(|_| self.is_local()).map(|it| (file.key.clone(), Known::of(it))));
             list.push(Task {
-                glimpse: self.hourly_looks.glimpse(&file.key, &file.version),
+                glimpse: self.blob_looks.glimpse(&file.key, &file.version),
                 source: self.source.id,
                 key: file.key.into(),
                 version: file.version,

@@ -7,7 +7,7 @@ use spoor_catalog::{FileEntry, FileOutcome, Ledger};
 use spoor_model::rotation::follows;
 use spoor_model::{FileRef, FileVersion, Source};
 use spoor_records::text_of;
-use spoor_store::{EtagCheck, ReadError};
+use spoor_store::{EtagCheck, ReadError, object_path};
 
 use crate::Error;
 use crate::glimpse::{Finder, Glimpse};
@@ -16,6 +16,8 @@ use crate::object_bytes::Object;
 use crate::pipeline::Marker;
 use crate::versions::judged::was_read;
 use crate::versions::kept::KeptVersions;
+
+const CLOSING_BYTES_MAX: u64 = 64;
 
 pub(crate) struct Lost {
     pub file: FileRef,
@@ -101,9 +103,15 @@ pub(super) async fn has_lines_of(
         return Ok(false);
     }
     let is_namesake = has_its_name || (is_here && follows(key, &lost.key));
-    let etag = || EtagCheck::of(&lost.version.etag.text(), size);
+    let etag = || EtagCheck::of(&lost.version);
     if let Some(etag) = etag().filter(|_| version.size >= size)
         && object.examine(size, move |stored| starts_with(stored, etag, size)).await? == Some(true)
+    {
+        return Ok(true);
+    }
+    if let Some(etag) =
+        etag().filter(|_| has_its_name && version.size > size && !heir.is_known_to_be_compressed)
+        && has_gained_records(&object, etag, size).await?
     {
         return Ok(true);
     }
@@ -139,6 +147,30 @@ async fn goes_on_from_kept(
         Ok(None) | Err(ReadError::Denied(_)) => Ok(false),
         Err(error) => Err(error),
     }
+}
+
+/// Whether it is a JSON document that had those bytes with fewer records in its list.
+async fn has_gained_records(object: &Object<'_>, etag: EtagCheck, size: u64) -> Result<bool, ReadError> {
+    let FileVersion { etag: tag, size: now, .. } = object.version;
+    let end = match object
+        .logs
+        .range(&object_path(object.key), now.saturating_sub(CLOSING_BYTES_MAX)..*now, Some(tag))
+        .await
+    {
+        Err(ReadError::Missing | ReadError::Changed) => return Ok(false),
+        end => end?,
+    };
+    let Some(closing) = closing(&end).map(<[u8]>::to_vec) else { return Ok(false) };
+    let shared = size.saturating_sub(closing.len() as u64);
+    let look = move |stored: &mut dyn Read| starts_with(stored.take(shared).chain(&closing[..]), etag, size);
+    Ok(object.examine(shared, look).await? == Some(true))
+}
+
+/// What follows the last record of a document that ends with a list of objects.
+fn closing(end: &[u8]) -> Option<&[u8]> {
+    let end_of_list = end.trim_ascii_end().strip_suffix(b"}").unwrap_or(end);
+    let records = end_of_list.trim_ascii_end().strip_suffix(b"]")?.trim_ascii_end();
+    records.ends_with(b"}").then(|| &end[records.len()..])
 }
 
 fn starts_with(bytes: impl Read, mut etag: EtagCheck, size: u64) -> bool {

@@ -16,6 +16,7 @@ use spoor_model::{
 };
 use spoor_records::{Numbering, ReadOptions};
 use spoor_store::{ReadError, object_path, version_of};
+use tokio::time::sleep;
 
 use super::fetch::origin::Origin;
 use super::identity::past::{Line, Past};
@@ -477,6 +478,8 @@ async fn look_at_append_blob(
     if item.historical && entry.is_none() && source.added_at.since(listed.written_by()) >= patience {
         return Ok(());
     }
+    // What is read afterwards is then of the blob that the HEAD shows.
+    sleep(listed.can_be_mistaken_until().since(node.time_at(place).from).min(Duration::from_secs(1))).await;
     let logs = node.reader(place).map_err(trouble)?;
     let path = object_path(&item.file.key);
     let head = |_| logs.store().head(&path).err_into();

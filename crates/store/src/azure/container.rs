@@ -17,11 +17,11 @@ use object_store::{
 };
 use spoor_model::{Access, Tag};
 
-use super::listing::read_page;
-use super::protocol::{check_api_version, tag_of};
+use super::listing::{read_block_sizes, read_page};
+use super::protocol::{Md5, check_api_version, tag_of};
 use super::tiers::Tiers;
 use crate::s3::{RESERVED, RESERVED_IN_PATHS, no_retries, respell};
-use crate::{Cloud, OpenError, Provider, Refusal, object_key};
+use crate::{Cloud, Location, OpenError, Provider, ReadError, Refusal, object_key};
 
 const STORE: &str = "Azure";
 /// As on S3. Azure would give 5,000, of which discovery uses a fifth.
@@ -52,6 +52,32 @@ impl Cloud {
             .with_http_connector(service.clone())
             .build()?;
         Ok(Container { name: name.to_owned(), blobs: blobs.into(), client: HttpClient::new(service) })
+    }
+
+    /// The sizes of the blocks that were committed as this version of a blob. One that was written whole has none.
+    pub async fn block_sizes(
+        self: &Arc<Self>,
+        (url, access): (&str, &Access),
+        key: &str,
+        tag: &Tag,
+    ) -> Result<Vec<u64>, ReadError> {
+        let Ok(Location::Bucket { provider: Provider::Azure, bucket, prefix }) = Location::parse(url) else {
+            return Ok(Vec::new());
+        };
+        let container =
+            self.container(&bucket, access).map_err(|it| ReadError::Unavailable(it.to_string()))?;
+        let path = if prefix.is_empty() { key.to_owned() } else { format!("{prefix}/{key}") };
+        let target = format!("/{}?comp=blocklist&blocklisttype=committed", respell(&path, RESERVED_IN_PATHS));
+        let reply = container.send(Method::GET, &target).await?;
+        if reply
+            .headers()
+            .get("etag")
+            .and_then(|it| it.to_str().ok())
+            .is_none_or(|it| tag_of(it, 0, None) != *tag)
+        {
+            return Err(ReadError::Changed);
+        }
+        Ok(read_block_sizes(&reply.into_body().bytes().await.map_err(failed)?).map_err(Error::from)?)
     }
 }
 
@@ -145,13 +171,16 @@ impl ObjectStore for Container {
 
     async fn get_opts(&self, location: &Path, mut options: GetOptions) -> Result<GetResult> {
         let is_append_blob = |tag: &mut String| Tag::from(tag.as_str()).is_of_append_blob();
-        let (expected, is_range) =
-            (options.if_match.take_if(is_append_blob).map(Tag::from), options.range.is_some());
+        let (expected, is_range, is_head) =
+            (options.if_match.take_if(is_append_blob).map(Tag::from), options.range.is_some(), options.head);
         let mut reply = self.blobs.get_opts(location, options).await?;
         let etag = reply.meta.e_tag.take().unwrap_or_default();
         let tag = tag_of(&etag, reply.meta.size, reply.extensions.get().copied());
         require_version(location, expected, &tag, is_range)?;
         reply.meta.e_tag = Some(tag.text().into());
+        if is_head {
+            reply.meta.version = reply.extensions.get().and_then(Md5::as_id);
+        }
         Ok(reply)
     }
 

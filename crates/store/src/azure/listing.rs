@@ -8,7 +8,7 @@ use object_store::{ListResult, ObjectMeta};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
-use super::protocol::{AppendBlob, tag_of};
+use super::protocol::{AppendBlob, Md5, tag_of};
 use crate::{Refusal, object_path};
 
 #[derive(Deserialize)]
@@ -51,6 +51,8 @@ struct Properties {
     #[serde(rename = "Content-Length")]
     size: u64,
     etag: String,
+    #[serde(rename = "Content-MD5", default)]
+    md5: String,
     blob_type: String,
     /// Only an account with a hierarchical namespace gives it.
     #[serde(default)]
@@ -88,18 +90,40 @@ pub(super) fn read_page(xml: &[u8], after: &str) -> Result<(ListResult, Option<S
             let modified = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(&blob.modified);
             let modified =
                 UNIX_EPOCH + modified.map_err(|error| unreadable(&error))?.as_duration().unsigned_abs();
-            let tag = tag_of(&blob.etag, blob.size, AppendBlob::of(&blob.blob_type, &blob.created));
+            let append_blob = AppendBlob::of(&blob.blob_type, &blob.created);
+            let tag = tag_of(&blob.etag, blob.size, append_blob);
             objects.push(ObjectMeta {
                 location: object_path(&key),
                 last_modified: modified.into(),
                 size: blob.size,
                 e_tag: Some(tag.text().into()),
-                version: None,
+                version: Md5(blob.md5).as_id().filter(|_| append_blob.is_none()),
             });
         }
     }
     let marker = Some(page.next_marker).filter(|marker| !marker.is_empty());
     Ok((ListResult { common_prefixes, objects, extensions: Default::default() }, marker))
+}
+
+/// The sizes in a reply to Get Block List.
+pub(super) fn read_block_sizes(xml: &[u8]) -> Result<Vec<u64>, Refusal> {
+    #[derive(Deserialize)]
+    struct List {
+        #[serde(rename = "CommittedBlocks", default)]
+        committed: Blocks,
+    }
+    #[derive(Default, Deserialize)]
+    struct Blocks {
+        #[serde(rename = "Block", default)]
+        all: Vec<Block>,
+    }
+    #[derive(Deserialize)]
+    struct Block {
+        #[serde(rename = "Size")]
+        size: u64,
+    }
+    let list: List = quick_xml::de::from_reader(xml).map_err(Refusal::passing)?;
+    Ok(list.committed.all.iter().map(|it| it.size).collect())
 }
 
 #[cfg(test)]

@@ -10,4 +10,4 @@ mod protocol;
 mod tiers;
 
 pub(crate) use container::require_version;
-pub(crate) use protocol::{advice, note_append_blob, sign};
+pub(crate) use protocol::{Md5, advice, note_properties, sign};

@@ -1,5 +1,6 @@
 //! What Azure's requests and replies have of their own: the signature, the kind of blob, and the reasons for refusing.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use http::Uri;
 use object_store::azure::{AzureAccessKey, AzureAuthorizer, AzureCredential, split_sas};
 use object_store::client::{HttpRequest, HttpResponse};
@@ -23,6 +24,24 @@ impl AppendBlob {
     }
 }
 
+/// A blob's `Content-MD5`, in base64. The library has no place for it, so in listings and HEADs it stands for the version's ID,
+/// which nobody takes from those.
+#[derive(Clone)]
+pub(crate) struct Md5(pub(super) String);
+
+impl Md5 {
+    /// No ID has a space.
+    const MARK: &str = "md5 ";
+
+    pub(super) fn as_id(&self) -> Option<String> {
+        (!self.0.is_empty()).then(|| [Self::MARK, &self.0].concat())
+    }
+
+    pub fn in_place_of_id(id: &str) -> Option<[u8; 16]> {
+        BASE64_STANDARD.decode(id.strip_prefix(Self::MARK)?).ok()?.try_into().ok()
+    }
+}
+
 /// A listing gives an ETag without the quotes that a header has.
 pub(super) fn tag_of(etag: &str, size: u64, blob: Option<AppendBlob>) -> Tag {
     let etag = etag.trim_matches('"');
@@ -33,10 +52,14 @@ pub(super) fn tag_of(etag: &str, size: u64, blob: Option<AppendBlob>) -> Tag {
 }
 
 /// The library keeps a reply's extensions, and drops these headers.
-pub(crate) fn note_append_blob(reply: &mut HttpResponse) {
+pub(crate) fn note_properties(reply: &mut HttpResponse) {
     let header = |name| reply.headers().get(name).and_then(|it| it.to_str().ok()).unwrap_or_default();
-    if let Some(blob) = AppendBlob::of(header("x-ms-blob-type"), header("x-ms-creation-time")) {
-        reply.extensions_mut().insert(blob);
+    match AppendBlob::of(header("x-ms-blob-type"), header("x-ms-creation-time")) {
+        Some(blob) => drop(reply.extensions_mut().insert(blob)),
+        None => {
+            let md5 = Md5(header("content-md5").into());
+            reply.extensions_mut().insert(md5);
+        }
     }
 }
 

@@ -414,7 +414,7 @@ impl Service {
                     Provider::Aws => response.headers().get("x-amz-storage-class"),
                     Provider::Google => response.headers().get("x-goog-storage-class"),
                     Provider::Azure => {
-                        azure::note_append_blob(&mut response);
+                        azure::note_properties(&mut response);
                         None
                     }
                 };

@@ -22,9 +22,10 @@ struct Site {
     _scratch: tempfile::TempDir,
 }
 
+const CREATED: &str = "Sun, 01 Mar 2026 10:00:00 GMT";
+
 /// Gives all blobs one creation time, which is the worst case.
 async fn redate(State(origin): State<String>, request: Request) -> Response {
-    const CREATED: &str = "Sun, 01 Mar 2026 10:00:00 GMT";
     let (mut head, body) = pass_on(&origin, request).await.into_parts();
     let mut body = axum::body::to_bytes(body, usize::MAX).await.unwrap().to_vec();
     let text = String::from_utf8_lossy(&body).into_owned();
@@ -265,4 +266,54 @@ async fn a_blob_of_any_name_whose_first_version_is_one_line_shows_and_judges_it_
         site.index().await;
     }
     assert_eq!((site.count().await, site.alerts().await), (3, 3));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn a_blob_that_is_pending_in_its_first_second_is_not_ended_by_a_longer_one() {
+    for (is_made_anew, shown, status) in [(false, 3, "complete"), (true, 20, "partial")] {
+        let scratch = tempfile::tempdir().unwrap();
+        let azure = start_azurite(scratch.path()).await;
+        let (origin, reads) = (azure.origin.clone(), std::sync::Arc::new(tokio::sync::RwLock::new(())));
+        let held = reads.clone().write_owned().await;
+        // The account's clock stands still.
+        let in_one_second = move |request: Request| async move {
+            if request.uri().path().ends_with("app.log") {
+                drop(reads.read().await);
+            }
+            let (mut head, body) = redate(State(origin), request).await.into_parts();
+            let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            let mut text = String::from_utf8(body.into()).unwrap();
+            if let Some(at) = text.find("<Last-Modified>") {
+                text.replace_range(
+                    at + "<Last-Modified>".len()..text.find("</Last-Modified>").unwrap(),
+                    CREATED,
+                );
+            }
+            for name in ["date", "last-modified"] {
+                head.headers.insert(name, CREATED.parse().unwrap());
+            }
+            Response::from_parts(head, axum::body::Body::from(text))
+        };
+        let (origin, _proxy) = serve(axum::Router::new().fallback(in_one_second)).await;
+        let user = start_user(None, None, &Azurite::variables(&origin)).await;
+        user.ok(&["source", "add", "logs", "az://logs"]).await;
+        let make = async |text: String| {
+            azure.create_append_blob("logs/app.log").await.unwrap();
+            azure.append("logs/app.log", text).await.unwrap();
+        };
+        make(lines(0..3)).await;
+        let is_pending = async || {
+            user.json(&["files", "--state=pending"]).await.iter().any(|it| it["size"] == lines(0..3).len())
+        };
+        eventually("the blob to be pending", is_pending).await;
+        if is_made_anew {
+            make(lines(3..23)).await;
+        }
+        drop(held);
+        let answer = async || user.cluster.client(0).search("event").await.unwrap();
+        eventually("its last version", async || answer().await.lines.len() == shown).await;
+        user.run(&["status", "--wait"]).await;
+        assert_eq!(answer().await.summary.status, status);
+    }
 }

@@ -16,7 +16,7 @@ use spoor_store::object_path;
 use super::{
     assert_finds, gzip, line, lines, pass_on, serve, start_azurite, start_azurite_with_versions, start_user,
 };
-use crate::user::eventually;
+use crate::user::{User, eventually};
 
 /// It fails at random.
 async fn failing_server_before(upstream: &str, scratch: &std::path::Path) -> Server {
@@ -173,14 +173,36 @@ async fn write_flow_log(azure: &Azurite, minutes: Range<u32>) {
     azure.put(&format!("{FLOW_LOG}?comp=blocklist"), &[], list.into()).await.unwrap();
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Write {
+    InBlocks,
+    /// Azure then gives its MD5.
+    Whole,
+}
+
+impl Write {
+    async fn flow_log(self, azure: &Azurite, minutes: Range<u32>) {
+        let text = format!(r#"{{"records":[{}]}}"#, Vec::from_iter(minutes.clone().map(line)).join(","));
+        match self {
+            Self::InBlocks => write_flow_log(azure, minutes).await,
+            Self::Whole => {
+                azure.put(FLOW_LOG, &[("x-ms-blob-type", "BlockBlob")], text.into()).await.unwrap()
+            }
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs SPOOR_TEST_AZURITE"]
 async fn a_flow_log_that_changes_just_before_a_fetch_is_a_gap_only_if_it_has_not_grown() {
     // The minutes that it has when it is listed, and from each of its first fetches on.
-    for (versions, status) in [
-        (&[0..1, 0..2, 0..3, 0..3, 0..4][..], "complete"),
-        (&[0..2, 0..1], "partial"),
-        (&[0..2, 100..105], "partial"),
+    for (write, versions, status) in [
+        (Write::InBlocks, &[0..1, 0..2, 0..3, 0..3, 0..4][..], "complete"),
+        (Write::InBlocks, &[0..2, 0..1], "partial"),
+        (Write::InBlocks, &[0..2, 100..105], "partial"),
+        (Write::Whole, &[0..1, 0..2, 0..3, 0..3, 0..4], "complete"),
+        // Its records are as long as those that they replace.
+        (Write::Whole, &[0..2, 2..9], "partial"),
     ] {
         let scratch = tempfile::tempdir().unwrap();
         let azure = Arc::new(start_azurite(scratch.path()).await);
@@ -193,19 +215,60 @@ async fn a_flow_log_that_changes_just_before_a_fetch_is_a_gap_only_if_it_has_not
                 && let Some([before, minutes]) = due.next()
                 && before != minutes
             {
-                write_flow_log(&writer, minutes.clone()).await;
+                write.flow_log(&writer, minutes.clone()).await;
             }
             pass_on(&writer.origin, request).await
         };
         let (origin, _proxy) = serve(axum::Router::new().fallback(write_first)).await;
         let user = start_user(None, None, &Azurite::variables(&origin)).await;
         user.ok(&["source", "add", "flows", "az://logs"]).await;
-        write_flow_log(&azure, versions[0].clone()).await;
+        write.flow_log(&azure, versions[0].clone()).await;
         let answer = async || user.cluster.client(0).search("event").await.unwrap();
         let minutes = versions[versions.len() - 1].len();
         eventually("its last version", async || answer().await.lines.len() == minutes).await;
         user.run(&["status", "--wait"]).await;
-        assert_eq!(answer().await.summary.status, status, "{versions:?}");
+        assert_eq!(answer().await.summary.status, status, "{write:?} {versions:?}");
+    }
+}
+
+/// A node that reaches its account through a proxy, which makes that change just before the first read of a blob.
+async fn start_user_who_is_overtaken<F: Future<Output = ()> + Send + 'static>(
+    azure: &Arc<Azurite>,
+    change: impl Fn(Arc<Azurite>) -> F + Clone + Send + Sync + 'static,
+) -> (User, impl Sized) {
+    let (writer, done) = (azure.clone(), Arc::new(tokio::sync::OnceCell::new()));
+    let change_first = move |request: Request| async move {
+        if request.uri().path().ends_with(".json") {
+            done.get_or_init(|| change(writer.clone())).await;
+        }
+        pass_on(&writer.origin, request).await
+    };
+    let (origin, proxy) = serve(axum::Router::new().fallback(change_first)).await;
+    (start_user(None, None, &Azurite::variables(&origin)).await, proxy)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_AZURITE"]
+async fn a_waiting_blob_with_a_new_tag_is_a_gap_and_pages_only_if_its_bytes_have_changed() {
+    for (text, status, is_history) in [(None, "complete", true), (Some(lines(3..6)), "partial", false)] {
+        let scratch = tempfile::tempdir().unwrap();
+        let azure = Arc::new(start_azurite(scratch.path()).await);
+        azure.container("logs").unwrap().put(&"old.json".into(), lines(0..3).into()).await.unwrap();
+        let change = move |azure: Arc<Azurite>| {
+            let (target, header) = match text {
+                None => ("logs/old.json?comp=metadata", ("x-ms-meta-scanned", "yes")),
+                Some(_) => ("logs/old.json", ("x-ms-blob-type", "BlockBlob")),
+            };
+            let body = text.clone().unwrap_or_default().into();
+            async move { azure.put(target, &[header], body).await.unwrap() }
+        };
+        let (user, _proxy) = start_user_who_is_overtaken(&azure, change).await;
+        user.add_rules("id: all\ntitle: All\nquery: event\n").await;
+        user.ok(&["source", "add", "logs", "az://logs"]).await;
+        eventually("its alerts", async || user.json(&["alerts"]).await.len() == 3).await;
+        user.run(&["status", "--wait"]).await;
+        assert_eq!(user.cluster.client(0).search("event").await.unwrap().summary.status, status);
+        assert!(user.json(&["alerts"]).await.iter().all(|it| it["historical"] == is_history));
     }
 }
 

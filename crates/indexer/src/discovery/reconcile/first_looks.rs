@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use spoor_catalog::SIXTH;
 use spoor_model::{FileId, FileRef, SourceId};
 use spoor_net::Services;
-use spoor_store::ReadError;
+use spoor_store::{ReadError, object_path};
 use tokio::task::spawn_blocking;
 
 use super::{Pair, Reconciler, text};
@@ -156,9 +156,15 @@ impl Reconciler {
             if task.version.size <= OBJECT_BYTES_MAX {
                 let scheduler = &self.node.config.scheduler;
                 let object = Object { scheduler, logs: &self.reader, key: &task.key, version: &task.version };
-                match object.examine(u64::MAX, Glimpse::of_object).await {
+                let seen = match object.examine(u64::MAX, Glimpse::of_object).await {
                     Err(ReadError::Unavailable(_)) => return None,
-                    seen => task.glimpse = seen.ok().flatten().flatten().map(Box::new),
+                    seen => seen.ok().flatten().flatten().map(Box::new),
+                };
+                // They may be the lines of a longer blob, which for this one is no proof of growth.
+                let is_in_doubt = task.version.etag.is_of_append_blob() && task.glimpse.is_some();
+                if !is_in_doubt || self.reader.has_version(&object_path(&task.key), &task.version.etag).await
+                {
+                    task.glimpse = seen;
                 }
             }
             Some(task)

@@ -1,0 +1,136 @@
+//! Fetches a blob as part of its listing if nothing else could show that it has only grown, so that it is noted with its lines.
+//!
+//! Those are the logs that Azure rewrites all hour, and an append blob in the second of its creation. A version that is noted
+//! without its lines is a gap unless it is read. journal/append-blobs.md has the other options.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use spoor_model::rotation::split;
+use spoor_model::{FileVersion, Overwrites, Timestamp};
+use spoor_store::{Abilities, ReadError};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::first_looks::OBJECTS_AT_ONCE;
+use super::{Pair, Reconciler};
+use crate::discovery::page::ListedFile;
+use crate::glimpse::{Glimpse, OBJECT_TEXT_BYTES_MAX};
+use crate::node::Place;
+use crate::object_bytes::Object;
+use crate::pipeline::BLOB_ENDED_AFTER;
+
+/// What has not been fetched by then is noted as it was listed.
+const LISTING_PATIENCE: Duration = Duration::from_secs(10);
+/// One that is a second old takes a single small read.
+const NEW_BLOB_PATIENCE: Duration = Duration::from_millis(400);
+
+type Look = (FileVersion, Option<Box<Glimpse>>);
+
+/// The last of each key. Listings show a version until it is indexed, and it is tried only once.
+#[derive(Default)]
+pub(super) struct Looks(Mutex<HashMap<String, Look>>);
+
+impl Looks {
+    fn get(&self, key: &str, version: &FileVersion) -> Option<Look> {
+        self.0.lock().get(key).filter(|(seen, _)| seen.same_content(version)).cloned()
+    }
+
+    pub fn glimpse(&self, key: &str, version: &FileVersion) -> Option<Box<Glimpse>> {
+        self.get(key, version)?.1
+    }
+}
+
+fn may_grow(version: &FileVersion, now: Timestamp) -> bool {
+    now.since(version.modified) < BLOB_ENDED_AFTER
+}
+
+/// Whether a blob of these blocks had that size before its writer put others in front of the last.
+fn had_size(blocks: &[u64], size: u64) -> bool {
+    let Some((last, others)) = blocks.split_last() else { return false };
+    let mut sum = *last;
+    others.iter().any(|block| {
+        sum += block;
+        sum == size
+    })
+}
+
+impl Reconciler {
+    /// None of them was listed before `began`.
+    pub(super) async fn look_at_growing_blobs(&self, pairs: &mut [Pair], began: Instant) {
+        let name = Abilities::of(&self.source.url).hourly_log_name;
+        if name.is_none() || self.source.settings.overwrites == Overwrites::Replace {
+            return;
+        }
+        let now = self.node.time_at(Place::of(&self.source)).from;
+        let is_due = |(ListedFile { key, version, obstacle, .. }, entry): &Pair| {
+            let is_in_doubt = match version.etag.is_of_append_blob() {
+                true => version.size > 0 && now.minus(began.elapsed()) < version.can_be_mistaken_until(),
+                false => name == Some(split(key).1) && may_grow(version, now),
+            };
+            is_in_doubt
+                && obstacle.is_none()
+                && entry.as_ref().is_none_or(|it| !it.file.version.same_content(version))
+                && self.blob_looks.get(key, version).is_none()
+        };
+        let mut due = Vec::from_iter((0..pairs.len()).filter(|&at| is_due(&pairs[at])));
+        if due.is_empty() {
+            return;
+        }
+        due.sort_by_key(|&at| pairs[at].0.version.size);
+        let look = |(at, file): (usize, ListedFile)| async move {
+            let patience =
+                if file.version.etag.is_of_append_blob() { NEW_BLOB_PATIENCE } else { LISTING_PATIENCE };
+            Some((at, timeout(patience, self.fetch_as_it_is(file)).await.ok()??))
+        };
+        let files = Vec::from_iter(due.iter().map(|&at| (at, pairs[at].0.clone())));
+        let seen = stream::iter(files).map(look).buffer_unordered(OBJECTS_AT_ONCE);
+        let seen: Vec<_> = seen.take_until(sleep(LISTING_PATIENCE)).collect().await;
+        let mut seen = HashMap::<_, _>::from_iter(seen.into_iter().flatten());
+        let mut looks = self.blob_looks.0.lock();
+        looks.retain(|_, (version, _)| may_grow(version, now));
+        for at in due {
+            let file = &mut pairs[at].0;
+            // With no note at all, any longer one would stand for an append blob.
+            let mut glimpse = file.version.etag.is_of_append_blob().then(Glimpse::of_unknown_lines);
+            if let Some((present, lines)) = seen.remove(&at) {
+                (*file, glimpse) = (present, Some(lines));
+            }
+            looks.insert(file.key.clone(), (file.version.clone(), glimpse.map(Box::new)));
+        }
+    }
+
+    /// A log whose blocks show that it has grown since it was listed is taken as it is now, as a listing a moment later would
+    /// have shown it. One with an MD5 stays as it was listed, since the bytes of its successor will tell.
+    async fn fetch_as_it_is(&self, mut file: ListedFile) -> Option<(ListedFile, Glimpse)> {
+        let (listed, config) = (file.version.clone(), &self.node.config);
+        while file.version.size < OBJECT_TEXT_BYTES_MAX {
+            let ListedFile { key, version, .. } = &file;
+            let object = Object { scheduler: &config.scheduler, logs: &self.reader, key, version };
+            let place = (&*self.source.url, &self.source.settings.access);
+            let is_its_successor = match *version == listed {
+                true => Ok(true),
+                false => config
+                    .cloud
+                    .block_sizes(place, key, &version.etag)
+                    .await
+                    .map(|it| had_size(&it, listed.size)),
+            };
+            match is_its_successor {
+                Ok(true) => {
+                    if let Some(glimpse) = object.examine(u64::MAX, Glimpse::of_object).await.ok()? {
+                        return glimpse.map(|it| (file, it));
+                    }
+                }
+                Err(ReadError::Changed) => {}
+                Ok(false) | Err(_) => return None,
+            }
+            if listed.md5.is_some() {
+                return None;
+            }
+            file = self.lister.file(key).await.ok()?.filter(|now| now.version.size > version.size)?;
+        }
+        None
+    }
+}
