@@ -102,3 +102,20 @@ Later versions were fetched for their notes already. The price is one fetch for 
 We asked whether noting a held-up object's lines after 10 s, and no longer after 2, could lose anything. The version itself is still noted at once, and without its lines it has fewer proofs, so that can only add gaps.
 Append blobs were the exception. One with no note of its lines is ended by any longer one with its creation time, so their lines are now noted at once.
 And a job reads such a blob as it is by then, yet reports the offered version as done, which dropped the note unread. It is now kept until the ledger has that version or its lines.
+
+## A blob in its first second
+
+A blob that is made anew after a listing has a later creation time, unless that listing came in the second of its creation. A busy blob is listed in that second about half the time, and has grown by its first read.
+
+| Option | Verdict |
+|---|---|
+| Trust the creation time | It lost a pending blob's lines in silence |
+| A gap whenever such a blob has changed | Nothing is lost, but a blob with ten appends a second would often begin with a lasting gap |
+| Its count of blocks | It only shows that a blob of one block has not grown |
+| Pass over it until its second has ended | No false gap, but a blob that was listed and cannot be fetched is ignored |
+| **Fetch it as part of the listing, and else owe that very version** | **Chosen.** Whatever is pending is owed, and a false gap needs a slow read as well |
+
+## The flow log's excuse, taken back
+
+Taking a longer flow log because its first records had the listed size lost any blob whose records were of one length. A blob that was written whole has an MD5, which we had passed over as the uploader's word.
+That objection holds only against believing it: bytes that give it are proof. For a blob without one, the block list took the place of the records' sizes. It is still no hash, but a replacement must now be committed in blocks of the same sizes.

@@ -4,8 +4,12 @@
 
 **How it showed.** An append blob is shown as pending while it cannot be fetched. It is then made anew, longer, in the second in which it was first made. Its first lines are never indexed, and the hunt is complete. Breaks P111 and P130. Control: made anew in a later second, it is a gap.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/pipeline/admit.rs:483, with discovery/pending.rs:335.
+**Cause.** A longer blob with the same creation time stood for one whose lines had not been noted. Creation times are in seconds, so that shows nothing of a blob that was listed in its first second.
 
-**It stands.** No fix has been tried.
+**Fix.** Such a blob is fetched as part of its listing. If that takes over 0.4 s, it is noted with lines that no text has, so only a read of that very version ends it. A job waits for the end of that second before it asks which version is there. [The options](../append-blobs.md#a-blob-in-its-first-second).
 
-**Test.** `known_issue_append_blob_made_anew_leaves_no_gap`, which is expected to fail.
+A blob that is made anew between the listing and that first fetch was never pending, and leaves no trace, like one between two listings.
+
+**Test.** `a_blob_that_is_pending_in_its_first_second_is_not_ended_by_a_longer_one`.
+
+**Cost.** A new append blob is indexed up to a second later. One that grows in its first second while a read takes over 0.4 s is a false gap.

@@ -4,8 +4,10 @@
 
 **How it showed.** Somebody sets the metadata of an old Azure blob while it waits in the backfill, which changes its ETag and no byte. Its lines are then all shown, yet it is also a failed file that keeps the source's answers partial for good, and its old matches page (P10, P27, P38). In the control the metadata is not set.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: store/src/azure/listing.rs:44-57 drops Content-MD5, so indexer/src/moves/objects.rs:95-104 and the baseline (discovery/page.rs:37) know a blob only by an ETag that Set Blob Metadata changes.
+**Cause.** Azure's ETag names a write, and a change of metadata is one. Spoor knew nothing else of a waiting blob's bytes.
 
-**It stands.** No fix has been tried.
+**Fix.** A version carries the blob's `Content-MD5`. That may be only its uploader's word, so the earlier version's gap is ended only by hashing the later one's bytes. The word alone keeps the blob historical, in the list of old files and in the queue. A blob without an MD5 looks like one that was replaced, and stays a gap.
 
-**Test.** `known_issue_blob_with_new_metadata_is_lost_and_pages`, which is expected to fail.
+**Test.** `a_waiting_blob_with_a_new_tag_is_a_gap_and_pages_only_if_its_bytes_have_changed`.
+
+**Cost.** The list of old files has 8 more bytes for each such blob, and the blob is fetched once more.

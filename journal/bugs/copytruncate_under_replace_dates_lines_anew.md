@@ -4,8 +4,10 @@
 
 **How it showed.** Under `--overwrites replace`, a log whose lines state no time is rotated by copytruncate. The copy's lines get a new time, so a scheduled rule pages for them again, while a plain rule does not. Promises: B4, P36; formats.md (an undated line keeps its first time). Control: the default `--overwrites`.
 
-**Cause**, as far as it was traced by reading the code of the time: indexer/src/pipeline/identity/earlier_times.rs reads first times from the rows of a giver, which a dismissed one has lost (by reading).
+**Cause.** The emptied log dismissed its earlier text before the copy was read, and the first times of undated lines are only in that text's blocks.
 
-**It stands.** No fix has been tried. The replaced version's memory would have to keep its lines' first times, or its copy take the lines over before it is replaced.
+**Fix.** An undated text is not dismissed while a rotated name has all of it and has yet to take it over.
 
-**Test.** `known_issue_it_does_in_the_copy_of_a_log_that_is_emptied_under_replace`, which is expected to fail.
+**Test.** `it_does_in_the_copy_of_a_log_that_is_emptied_under_replace`.
+
+**Cost.** Under `replace`, an undated local file that is replaced has its folder read.

@@ -12,7 +12,9 @@
 
 **It is narrowed, and stands.** An overwrite no longer asks for versions where none are known, since its read tells as much. The proof goes on to the next version when one changes under it, up to eight times. The stand-in now gives objects of up to 256 KiB their MD5, as S3 does. **That change of the stand-in is what ends the gap in the case that showed it.**
 
-**What stands.** Under KMS, in Azure, or if the object is compressed, a version that no node fetched looks the same whether it grew or was replaced, and stays a gap. `an_unfetched_gzip_or_kms_object_is_a_gap_whether_it_grows_or_is_replaced_by_a_longer_one` runs both histories. To take the later version in its place would be a silent loss.
+A blob in Azure is now proved by its `Content-MD5`, and a JSON document by its MD5 with fewer records.
+
+**What stands.** Under KMS, for a block blob with no MD5, or if the object is compressed, a version that no node fetched looks the same whether it grew or was replaced, and stays a gap. `an_unfetched_gzip_or_kms_object_is_a_gap_whether_it_grows_or_is_replaced_by_a_longer_one` runs both histories. To take the later version in its place would be a silent loss.
 
 A second tester (a model) counted 2 to 7 failed versions in about 123 writes of gzip objects, and of plain ones without an MD5, both before and after the change.
 

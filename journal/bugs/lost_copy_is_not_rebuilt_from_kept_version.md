@@ -4,8 +4,8 @@
 
 **How it showed.** In a bucket that keeps versions, an export slides, and the index's segments are then lost. The lines that slid out are never rebuilt, though the bucket still has their version, and answers stay partial. That breaks P20 and P109. In the control the new export shares no line with the old.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: not traced; the rest of an overwritten text is rebuilt only from the index's copy.
+**Cause.** The rest of an overwritten text was never read from its version, which also has the lines that later versions took.
 
-**It stands.** No fix has been tried.
+**Fix.** A lost rest is read from its version, without the lines that the later versions of its key have. That is done only if exactly as many lines are left as the rest had.
 
-**Test.** `known_issue_lost_copy_is_not_rebuilt_from_kept_version`, which is expected to fail.
+**Test.** `lines_that_slid_out_of_an_export_are_rebuilt_from_its_versions`.

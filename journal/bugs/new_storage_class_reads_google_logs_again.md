@@ -4,8 +4,8 @@
 
 **How it showed.** A lifecycle rule moves indexed objects of Google Cloud to Coldline, which moves their modification time and keeps their generation ("Object Lifecycle Management", SetStorageClass). Spoor takes each for a new upload, and fetches and indexes all of them again from the class that charges for it (P27: the same bytes change nothing). In the control the class stays.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: catalog/src/state/file.rs:284 and indexer/src/discovery/reconcile.rs:797: every Google object has an ID, so a new modification time counts as a new upload; the listing drops Generation.
+**Cause.** An indexed object with a version ID and a new date was taken for a new upload of the same bytes, which is indexed again so that its rows name the newer version.
 
-**It stands.** No fix has been tried.
+**Fix.** The read of one byte that came before that already gives the object's ID. If it is the ID that was indexed, the entry only notes the new date (`Amend::Redate`, from format 7 on).
 
-**Test.** `known_issue_new_storage_class_reads_google_logs_again`, which is expected to fail.
+**Test.** `an_object_is_not_fetched_again_for_a_new_storage_class`.

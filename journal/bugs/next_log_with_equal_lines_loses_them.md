@@ -6,6 +6,6 @@
 
 **Cause**, as far as it was traced by reading the code of 0.5.0: the table of evidence, indexer/src/pipeline/identity.
 
-**It stands.** No fix has been tried.
+**It stands, since no fix is possible.** Spoor sees exactly what it sees of a log that was trimmed at its start. To show those lines again would double every sliding export and every trimmed log. `a_next_log_that_repeats_earlier_instants_is_taken_for_a_trimmed_one` shows that the two histories leave the same files at every look.
 
 **Test.** `known_issue_next_log_with_equal_lines_loses_them`, which is expected to fail.

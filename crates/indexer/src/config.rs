@@ -55,7 +55,7 @@ pub struct Config {
     pub polling_budget: u32,
     /// What S3 gives for one listing.
     pub bucket_page_files: usize,
-    /// Adding a source notes exactly which files are there, if it can list them in this time.
+    /// Adding a source notes exactly which files are there, if it can list them in this time or S3 could.
     pub baseline_listing_limit: Duration,
     // Off in the library's default, which knows no program to run; every node sets it. A file that aborts the reader
     // then fails alone, which was not measured. See journal/indexing-batches.md.

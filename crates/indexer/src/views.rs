@@ -46,10 +46,19 @@ impl FolderId {
     }
 
     pub fn nearest(root: &Path, key: &str) -> Self {
-        match nearest_folder(root, key) {
+        match folders_above(root, key).next() {
             Some((prefix, metadata)) => Self::of(prefix, &metadata),
             None => Self { prefix: String::new(), inode: 0, born: None },
         }
+    }
+
+    /// The deepest first.
+    pub fn all_above(root: &Path, key: &str) -> Vec<Self> {
+        folders_above(root, key).map(|(prefix, metadata)| Self::of(prefix, &metadata)).collect()
+    }
+
+    pub fn is_still_at(&self, root: &Path, prefix: &str) -> bool {
+        self.prefix == prefix && !self.is_another_in(root)
     }
 
     /// In the same folder, a file that only one node sees has landed since, or a network file system's cache is behind.
@@ -60,10 +69,10 @@ impl FolderId {
     }
 }
 
-/// The deepest that exists on the way to the key, with its prefix.
-pub(crate) fn nearest_folder<'a>(root: &Path, key: &'a str) -> Option<(&'a str, fs::Metadata)> {
-    let mut prefixes = key.rmatch_indices('/').map(|(at, _)| &key[..=at]).chain([""]);
-    prefixes.find_map(|it| Some((it, fs::metadata(root.join(it)).ok().filter(fs::Metadata::is_dir)?)))
+/// Those that exist on the way to the key, the deepest first and each with its prefix.
+pub(crate) fn folders_above<'a>(root: &Path, key: &'a str) -> impl Iterator<Item = (&'a str, fs::Metadata)> {
+    let prefixes = key.rmatch_indices('/').map(|(at, _)| &key[..=at]).chain([""]);
+    prefixes.filter_map(|it| Some((it, fs::metadata(root.join(it)).ok().filter(fs::Metadata::is_dir)?)))
 }
 
 pub(crate) fn modified(metadata: &fs::Metadata) -> Timestamp {

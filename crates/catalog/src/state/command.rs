@@ -265,6 +265,8 @@ pub enum Amend {
     },
     /// From format 6 on. Sets [`FileFacts::may_be_misread`].
     MarkMisread,
+    /// From format 7 on. Its store gives the same write this date now. Sets [`FileFacts::dated_again`].
+    Redate(spoor_model::Timestamp),
 }
 
 impl FileEntry {

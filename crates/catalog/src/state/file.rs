@@ -53,8 +53,9 @@ pub struct FileFacts {
     /// For a gap, the [logs](Stream::log) of the texts that may have some of its lines, each with its file's date. It is
     /// empty if they are not known.
     pub successors: Vec<(u64, Timestamp)>,
-    /// For an indexed object, when its bytes were last uploaded again.
-    pub uploaded_again: Option<Timestamp>,
+    /// For an indexed object, the date that its bytes have had since. For a local file that was not read whole, when it landed,
+    /// since its own date may be any.
+    pub dated_again: Option<Timestamp>,
     /// It was cut short, which is no gap while its source excludes it.
     pub excused: bool,
     /// Its inode has had another text since.
@@ -63,8 +64,8 @@ pub struct FileFacts {
     pub expired_lines: Option<TimeRange>,
     /// If it stands for lines that were saved and have no copy, their times.
     pub lost: Option<TimeRange>,
-    /// What such lines' text can be known by, if it has no mark, or that of a file which went unread. Only
-    /// `spoor-indexer` reads it.
+    /// What such lines' text can be known by, if it has no mark, or that of a file which went unread. For a
+    /// local file that could not be read, the folders that it is in. Only `spoor-indexer` reads it.
     pub checksums: Vec<u8>,
     /// For a gap, the numbers of the alerted lines that other files have taken, sorted.
     pub given: Vec<u64>,
@@ -240,15 +241,20 @@ impl FileEntry {
             FileOutcome::Indexed { time, .. }
                 if self.facts.cut_short.is_some() && !self.lacks_expired_lines() =>
             {
-                time.hull(self.until_landed())
+                time.hull(self.time_of_unread_lines())
             }
             FileOutcome::Indexed { time, .. } if !time.is_empty() => time,
             FileOutcome::Indexed { .. } => {
                 TimeRange { from: Timestamp::MIN, to: self.file.version.written_by() }
             }
             FileOutcome::Failed { .. } if let Some(lost) = self.facts.lost => lost,
-            _ => self.until_landed(),
+            _ => self.time_of_unread_lines(),
         }
+    }
+
+    fn time_of_unread_lines(&self) -> TimeRange {
+        let landed = self.facts.dated_again.filter(|_| self.file.version.etag.inode().is_some());
+        self.until_landed().hull(landed.map_or(TimeRange::EMPTY, |it| TimeRange::at(it.plus(ZONES_AHEAD))))
     }
 
     /// Of all the text in its blocks. Those of a rest also hold lines that other files have taken, and may have erased since.
@@ -287,7 +293,7 @@ impl FileEntry {
     /// Whether that version of its bytes is another upload than the index has: a later one, or an earlier one
     /// that is current again.
     pub fn was_uploaded_again(&self, now: &FileVersion) -> bool {
-        let known = self.facts.uploaded_again.unwrap_or(self.file.version.modified);
+        let known = self.facts.dated_again.unwrap_or(self.file.version.modified);
         // Only a listing gives parts of a second.
         self.records() > 0 && self.file.version.id.is_some() && now.modified.seconds() != known.seconds()
     }

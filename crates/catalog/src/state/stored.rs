@@ -98,7 +98,7 @@ struct FileFacts {
     duplicate_of: Option<Original>,
     unfinished: bool,
     records_read_in_part: u64,
-    /// Those of a gap, or else zero with `uploaded_again`. 0.3.0 had another use for it, but no gaps.
+    /// Those of a gap, or else zero with `dated_again`. 0.3.0 had another use for it, but no gaps.
     successors: Vec<(u64, Timestamp)>,
     excused: bool,
     overwritten: bool,
@@ -173,7 +173,7 @@ impl From<FileFacts> for file::FileFacts {
         });
         let (lost, expired_lines) =
             if stored.cut_short.is_some() { (None, stored.lost) } else { (stored.lost, None) };
-        let (successors, uploaded_again) = match stored.successors[..] {
+        let (successors, dated_again) = match stored.successors[..] {
             [(0, date)] if lost.is_none() => (Vec::new(), Some(date)),
             _ => (stored.successors, None),
         };
@@ -192,7 +192,7 @@ impl From<FileFacts> for file::FileFacts {
             lost,
             expired_lines,
             successors,
-            uploaded_again,
+            dated_again,
             read_as_of,
             may_be_misread,
             forms,
@@ -208,7 +208,7 @@ impl From<file::FileFacts> for FileFacts {
             KnownBy::Opening(hash) => Mark { bytes: 0, hash },
         });
         let lost = facts.lost.or(facts.expired_lines);
-        let successors = facts.uploaded_again.map_or(facts.successors, |date| vec![(0, date)]);
+        let successors = facts.dated_again.map_or(facts.successors, |date| vec![(0, date)]);
         let read_as_of = match (facts.read_as_of, facts.may_be_misread, facts.forms) {
             (commit, may_be_misread, forms) if facts.listed != file::Listed::default() => {
                 ReadAsOf::Listed { commit, may_be_misread, forms, listed: facts.listed }
@@ -286,7 +286,7 @@ mod tests {
         );
         assert_means(
             FileFacts { start: Some(Mark { bytes: 0, ..mark }), successors: vec![(0, date)], ..stored() },
-            file::FileFacts { known_by: Some(KnownBy::Opening(8)), uploaded_again: Some(date), ..typed() },
+            file::FileFacts { known_by: Some(KnownBy::Opening(8)), dated_again: Some(date), ..typed() },
         );
         let original = || Some(Original { key: "a".into(), etag: spoor_model::Tag::Unknown });
         assert_means(

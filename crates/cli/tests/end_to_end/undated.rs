@@ -97,8 +97,7 @@ async fn it_does_when_it_moves_in_a_file_whose_versions_are_merged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the README describes it"]
-async fn known_issue_it_does_in_the_copy_of_a_log_that_is_emptied_under_replace() {
+async fn it_does_in_the_copy_of_a_log_that_is_emptied_under_replace() {
     let log = Log::new().await;
     log.user.ok(&["source", "set", "logs", "--overwrites=replace"]).await;
     log.land("app.log", b"first\n", 90).await;

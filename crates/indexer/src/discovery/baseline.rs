@@ -32,6 +32,8 @@ use crate::pipeline::{OldLogs, has_drafts_name, older_file_fingerprint, text_pri
 use crate::task::Reason;
 
 const FINGERPRINTS_MAX: usize = 1_000_000;
+/// About what S3 lists. A source with no more files than its time allows at this rate is listed to its end, however slowly.
+const FILES_PER_SECOND: f64 = 5_000.0;
 /// Only names are read, which is far quicker than a listing.
 const FOLDER_SEARCH_LIMIT: Duration = Duration::from_secs(15);
 /// Few more fit into the register beside the others.
@@ -348,7 +350,8 @@ async fn list_all(lister: &Lister, limit: Duration, newest: &mut Newest) -> Resu
     // Files must still be known after a rename, or a change of their metadata. The newest local ones are noted one by one.
     let mut aliases = Vec::new();
     while let Some(after) = next {
-        if started.elapsed() >= limit || fingerprints.len() > FINGERPRINTS_MAX {
+        let is_large = fingerprints.len() as f64 >= limit.as_secs_f64() * FILES_PER_SECOND;
+        if (is_large && started.elapsed() >= limit) || fingerprints.len() > FINGERPRINTS_MAX {
             return Ok(None);
         }
         let page = lister.page(&after, None, started).await?;

@@ -1,4 +1,4 @@
-//! Which is read first: a version that its bucket has kept, or the object with the same bytes to which it was moved.
+//! Which is read first: a version that its bucket has kept, or the object to which it was moved or rotated.
 //! Policy with no I/O.
 //!
 //! A version that has overwritten another goes first, since only under its own key can it take that one's lines. Any other
@@ -8,6 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use spoor_model::FileVersion;
+use spoor_model::rotation::earlier_keys;
 use spoor_store::KeyHistory;
 use tokio::time::Instant;
 
@@ -51,6 +52,14 @@ impl Precedence {
                 Some(object) if *has_overwritten => self.add(key, object, now),
                 Some(object) => self.add(object, key, now),
                 None => {}
+            }
+        }
+        // One that was compressed on the way has other bytes.
+        let overwritten =
+            BTreeSet::from_iter(unread.iter().filter(|it| it.has_overwritten).map(|it| &*it.key));
+        for object in tasks.iter().filter(is_new) {
+            for log in earlier_keys(&object.key).into_iter().filter(|it| overwritten.contains(&**it)) {
+                self.add(&log.into(), &object.key, now);
             }
         }
     }

@@ -16,9 +16,9 @@ use parking_lot::Mutex;
 use spoor_alerts::RuleBook;
 use spoor_catalog::{
     Amend, Amendment, Command, CommitError, FileEntry, FileFacts, FileFailure, FileOutcome, Ledger,
-    PublishedFile, Register, RestorationStep,
+    PublishedFile, Register, RestorationStep, SEVENTH,
 };
-use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp};
+use spoor_model::{FileId, FileRef, FileVersion, Seq, Source, SourceId, Tag, Timestamp, VersionId};
 use spoor_store::{Abilities, ReadError, Reader, is_addressable, object_path};
 use tokio::time::{Instant, timeout};
 
@@ -49,7 +49,6 @@ use crate::failure::{
 use crate::node::{Node, Place};
 use crate::patience::{Patience, SILENT};
 use crate::pipeline::{Known, has_drafts_name, may_be_mapped};
-use crate::readable::can_be_read;
 use crate::task::{Reason, Task};
 use crate::versions::kept::KeptVersions;
 use crate::views::Views;
@@ -681,14 +680,15 @@ impl Reconciler {
         stream::iter(Vec::from_iter(with_text)).map(ask).buffered(REQUESTS_AT_ONCE).try_concat().await
     }
 
-    async fn may_be_unmounted(&self, FileEntry { file, .. }: &FileEntry) -> Result<bool, String> {
+    async fn may_be_unmounted(&self, FileEntry { file, facts, .. }: &FileEntry) -> Result<bool, String> {
         if !self.is_local() || self.lister.excludes(&file.key) {
             return Ok(false);
         }
         let written = Some(file.version.modified).filter(|it| *it <= self.node.environment.now());
         let (source, key) = (self.source.clone(), file.key.clone());
         let seen = written.unwrap_or(Timestamp::MIN).max(source.added_at);
-        let look = move || !can_have_been_removed(Path::new(&source.url), &key, seen);
+        let folders: Vec<_> = serde_json::from_slice(&facts.checksums).unwrap_or_default();
+        let look = move || !can_have_been_removed(Path::new(&source.url), &key, seen, &folders);
         self.stalls.watch(tokio::task::spawn_blocking(look)).await.map_err(text)
     }
 
@@ -828,7 +828,7 @@ impl Reconciler {
         let (review, former_review) = (under(state.retained_from), state.once_retained_from.map(under));
         let store_time = self.node.time_at(Place::of(&self.source)).from;
         let (rules_saved, reading) = (RuleBook::version_in(&snapshot), reading_of(&snapshot, &self.source));
-        let mut known = HashMap::new();
+        let (mut known, mut redated) = (HashMap::new(), HashMap::new());
         for (file, entry) in pairs {
             let held = entry.as_ref().filter(|entry| entry.is_listed()).map(|entry| &entry.file.version);
             let grown = held.filter(|held| self.is_local() && held.etag.has_grown_to(&file.version.etag));
@@ -857,6 +857,7 @@ impl Reconciler {
                 entry_now.filter(|it| need == Need::Nothing && it.was_uploaded_again(&file.version));
             // A version that came between the two is read first, and the key must then be looked at again.
             let overwrites = overwrites || uploaded_again.is_some();
+            redated.extend(uploaded_again.map(|it| (file.key.clone(), it.file.clone())));
             let list = match need {
                 Need::Nothing if uploaded_again.is_some() => &mut unreadable,
                 Need::Nothing => continue,
@@ -910,10 +911,11 @@ impl Reconciler {
         }
         unreadable.sort_by_cached_key(|_| self.node.environment.random());
         let others = unreadable.split_off(unreadable.len().min(UNREADABLE_SAMPLE));
-        let sample = self.readable(unreadable).await;
-        if !sample.is_empty() {
-            tasks.extend(sample.into_iter().chain(self.readable(others).await));
+        let mut readable = self.readable(unreadable).await;
+        if !readable.is_empty() {
+            readable.extend(self.readable(others).await);
         }
+        tasks.extend(self.unless_only_redated(readable, &redated).await);
         self.tell_outer_sources(&tasks).await;
         let mut looked = self.look_at(tasks, known, early).await;
         // The ledger accounts for these versions, so none of their lines is owed.
@@ -932,11 +934,36 @@ impl Reconciler {
         }
     }
 
-    async fn readable(&self, tasks: Vec<Task>) -> Vec<Task> {
+    /// A new storage class moves an object's date in Google Cloud. Its ID shows that it is the write that was indexed.
+    async fn unless_only_redated(
+        &self,
+        readable: Vec<(Task, Option<VersionId>)>,
+        indexed: &HashMap<String, FileRef>,
+    ) -> Vec<Task> {
+        let (mut tasks, mut amendments) = (Vec::new(), Vec::new());
+        let names_a_write = |id: &VersionId| Some(&*id.0) != self.reader.abilities().id_before_versioning;
+        for (task, id) in readable {
+            let id = id.filter(|id| names_a_write(id) && self.node.catalog.format() >= SEVENTH);
+            match indexed.get(&*task.key).filter(|it| id.is_some() && it.version.id == id) {
+                Some(FileRef { key, id, .. }) => {
+                    let change = Amend::Redate(task.version.modified);
+                    amendments.push((Amendment { key: key.clone(), id: *id, change }, false))
+                }
+                None => tasks.push(task),
+            }
+        }
+        // If it fails, the next sweep asks again.
+        let _ = self.amend(amendments).await;
+        tasks
+    }
+
+    /// Each with the ID that its store gives it.
+    async fn readable(&self, tasks: Vec<Task>) -> Vec<(Task, Option<VersionId>)> {
         let probe = |task: Task| async move {
-            let read = |_| can_be_read(&self.reader, &task.key, &task.version);
-            let readable = Patience::after(2).read(0..1, read).await;
-            (readable == Ok(true)).then_some(task)
+            let path = object_path(&task.key);
+            let read = |range| self.reader.range_and_version(&path, range, Some(&task.version.etag));
+            let byte = Patience::after(2).read(0..1, read).await.ok()?;
+            Some((task, byte.id))
         };
         stream::iter(tasks)
             .map(probe)

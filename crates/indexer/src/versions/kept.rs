@@ -26,14 +26,14 @@ struct Versioning {
     terms: u64,
 }
 
-/// A hash of all that can let a version pass with no clue in this source: how far back it keeps lines, and how it divides its files
-/// with the sources in or around it. No other change may forgive what is owed. `None` if the source has changed already.
+/// A hash of how a source divides its files with those in or around it, since that can let a version pass with no clue in this
+/// one. No other change may forgive what is owed. `None` if the source has changed already.
 fn terms(snapshot: &Snapshot, source: &Source) -> Option<u64> {
-    let own = snapshot.source(source.id).filter(|state| *state.source == *source)?;
+    snapshot.source(source.id).filter(|state| *state.source == *source)?;
     let pairs = snapshot.nestings().into_iter().map(|pair| [pair.outer, pair.inner]);
     let nested = pairs.filter(|pair| pair.iter().any(|it| it.source.id == source.id)).flatten();
     let shares = nested.map(|it| (it.source.id, &it.source.settings.include, &it.source.settings.exclude));
-    Some(xxh3_64(&postcard::to_stdvec(&(own.bound_moved_back, Vec::from_iter(shares))).ok()?))
+    Some(xxh3_64(&postcard::to_stdvec(&Vec::from_iter(shares)).ok()?))
 }
 
 /// To be committed with new settings. Under `replace` versions are passed over on purpose, and must not be owed afterwards.
@@ -105,9 +105,11 @@ impl<'a> KeptVersions<'a> {
     }
 
     pub fn clues_from(&self) -> Timestamp {
-        let now = terms(&self.node.catalog.latest(), self.source);
-        let stored = self.stored.as_ref().filter(|it| Some(it.terms) == now);
-        stored.map_or(Timestamp::MAX, |it| it.clues_from)
+        let snapshot = self.node.catalog.latest();
+        let stored = self.stored.as_ref().filter(|it| Some(it.terms) == terms(&snapshot, self.source));
+        // Those that a shorter retention had no use for were passed over.
+        let wanted_from = snapshot.source(self.source.id).and_then(|it| it.once_retained_from);
+        stored.map_or(Timestamp::MAX, |it| it.clues_from.max(wanted_from.unwrap_or(Timestamp::MIN)))
     }
 
     /// What stores a listing's news, if it has any.

@@ -180,6 +180,14 @@ async fn a_next_log_that_repeats_earlier_instants_is_taken_for_a_trimmed_one() {
     assert_taken_for(Scene::directory().await, trimmed, next).await;
 }
 
+/// The other side would double an undated log each time that it is touched, and page for a status file each time that it is written.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_undated_log_that_says_the_same_again_unseen_is_taken_for_a_touched_one() {
+    let touched = &["app.log u1", ">app.log u1"];
+    let repeated = &["app.log u1", "?app.log ", ">app.log u1'"];
+    assert_taken_for(Scene::directory().await, touched, repeated).await;
+}
+
 /// The other side would double the last lines under `sed -i`.
 #[tokio::test(flavor = "multi_thread")]
 async fn the_mirror_of_a_log_that_was_cut_back_is_taken_for_an_edit() {

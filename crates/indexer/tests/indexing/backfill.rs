@@ -59,6 +59,25 @@ async fn a_backfill_is_a_gap_from_the_adding_until_its_last_file_on_whichever_no
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_small_source_is_known_file_by_file_however_slowly_it_lists() {
+    let mut cluster = Cluster::of(0).await;
+    let configure = |config: &mut spoor_indexer::Config| {
+        (config.baseline_listing_limit, config.bucket_page_files) = (Duration::from_millis(10), 2)
+    };
+    cluster.add_node(configure).await;
+    for name in ["a", "b", "c", "d", "e"] {
+        cluster.put(name, format!("evil {name}\n")).await;
+    }
+    cluster.add_rule("evil").await;
+    cluster.node().logs.set_faults(Faults { error_rate: 0.0, ..Faults::s3() });
+    cluster.add_source().await;
+    cluster.settle().await;
+    // By their dates, none of them would be sure to be old.
+    let alerts = cluster.alerts().await;
+    assert!(alerts.len() == 5 && alerts.iter().all(|(.., is_historical)| *is_historical), "{alerts:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_wait_ends_the_gap_and_no_fresh_file_begins_one() {
     let cluster = Cluster::of(1).await;
     cluster.put("old", lines(3)).await;

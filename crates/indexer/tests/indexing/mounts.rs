@@ -154,6 +154,51 @@ async fn a_failed_file_stays_failed_while_its_volume_is_away() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_write_under_a_bare_mount_point_ends_no_gap() {
+    for mount_point in ["logs", "logs/inner"] {
+        let (cluster, scratch) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+        let path = |name: &str| scratch.path().join(name);
+        ["bare", "logs/inner"].iter().for_each(|it| fs::create_dir_all(path(it)).unwrap());
+        // Files are dated by a coarser clock.
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        fs::write(path("logs/inner/a.zip"), [&b"PK\x03\x04"[..], &[0; 99]].concat()).unwrap();
+        cluster
+            .node()
+            .indexer
+            .add_source("logs", path("logs").to_str().unwrap(), Default::default())
+            .await
+            .unwrap();
+        cluster.settle().await;
+        fs::rename(path(mount_point), path("away")).unwrap();
+        fs::rename(path("bare"), path(mount_point)).unwrap();
+        land(&path(mount_point).join("app.log"), "started\n");
+        cluster.settle().await;
+        assert_eq!(failed_files(&cluster).await, ["inner/a.zip"], "{mount_point}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_gap_of_a_failed_or_cut_file_lasts_until_it_landed_whatever_its_date() {
+    let (cluster, root) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
+    let cut = gzip(&crate::cluster::lines(5_000));
+    for (name, bytes) in
+        [("a.zip", &[&b"PK\x03\x04"[..], &[0; 99]].concat()[..]), ("b.gz", &cut[..cut.len() / 2])]
+    {
+        fs::write(root.path().join(name), bytes).unwrap();
+        let date = std::time::SystemTime::now() - std::time::Duration::from_hours(100);
+        fs::File::open(root.path().join(name)).unwrap().set_modified(date).unwrap();
+    }
+    let source = cluster.node().indexer.add_source("logs", root.path().to_str().unwrap(), Default::default());
+    let source = source.await.unwrap();
+    cluster.settle().await;
+    let ledger = cluster.node().catalog.confirmed_ledger().await.unwrap();
+    for name in ["a.zip", "b.gz"] {
+        let entry = ledger.file(source.id, name).await.unwrap().unwrap();
+        assert!(entry.is_unread() && entry.time().contains(source.added_at), "{entry:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_failed_file_is_forgotten_once_its_folder_is_made_anew() {
     let (cluster, root) = (Cluster::of(1).await, tempfile::tempdir().unwrap());
     let folder = root.path().join("inner");

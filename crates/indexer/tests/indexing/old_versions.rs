@@ -207,6 +207,20 @@ async fn a_version_whose_segment_is_lost_keeps_its_lines_though_its_successor_is
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn lines_that_slid_out_of_an_export_are_rebuilt_from_its_versions() {
+    let export = Export::new().await;
+    export.cluster.add_rule("event").await;
+    for numbers in [0..1_000, 600..1_300, 700..1_400] {
+        export.write(numbers).await;
+    }
+    export.cluster.lose_all_segments().await;
+    let catalog = &export.cluster.node().catalog;
+    crate::cluster::eventually(async || catalog.latest().segments().all(|it| it.damaged.is_none())).await;
+    export.assert_shows(0..1_400, false).await;
+    assert_eq!(export.alerts().await, (1_400, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn removing_a_source_asks_for_an_old_version_until_it_expires_even_if_it_is_excluded() {
     for exclude in [vec![], vec![KEY.to_owned()]] {
         let export = Export::new().await;

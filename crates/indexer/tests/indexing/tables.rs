@@ -31,6 +31,7 @@ fn tables() -> Vec<Table> {
         ),
         ("spread", vec![("y", up(0..10)), ("z", up(10..20)), ("even", half(0)), ("odd", half(1))], 20),
         ("split", vec![("whole", up(0..15)), ("a", up(0..8)), ("b", up(8..15))], 15),
+        ("copied", vec![("a", up(0..5)), ("b", up(0..15)), ("c", up(5..9)), ("d", up(9..15))], 15),
         ("two-writers", vec![("web1", up(0..5)), ("web2", up(0..30))], 35),
     ]
 }
@@ -89,6 +90,19 @@ async fn a_table_that_was_compacted_before_its_source_was_added_shows_each_row_o
         cluster.add_source().await;
         assert_once(&cluster).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn so_does_a_compaction_that_starts_with_a_part_which_is_dated_after_it() {
+    let cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    for (name, rows) in [("a", 5..15), ("b", 0..15), ("c", 0..5)] {
+        cluster.put(&format!("table/{name}.parquet"), parquet("table", &Vec::from_iter(rows))).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    cluster.add_source().await;
+    cluster.settle().await;
+    assert_eq!((crate::streams::totals(&cluster).await.records, cluster.alerts().await.len()), (15, 15));
 }
 
 #[tokio::test(flavor = "multi_thread")]

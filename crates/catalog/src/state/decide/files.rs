@@ -275,6 +275,7 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             entry.facts.may_be_misread = false;
         }
         Amend::MarkMisread => entry.facts.may_be_misread = true,
+        Amend::Redate(date) => entry.facts.dated_again = Some(*date),
         Amend::Excuse(excused) => entry.facts.excused = *excused,
         // No search or merge looks at blocks that old, so they need not be hidden.
         Amend::Expire if entry.is_listed() && entry.time().to <= retained_from => {

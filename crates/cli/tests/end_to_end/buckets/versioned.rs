@@ -1,5 +1,6 @@
 //! Searches of a MinIO bucket that keeps versions.
 
+mod histories;
 mod owed;
 
 use std::io::Write;
@@ -30,6 +31,12 @@ struct Site {
 
 fn line(number: u32) -> String {
     format!("2026-03-01T10:{:02}:{:02}Z event {number}", number / 60, number % 60)
+}
+
+async fn start_anonymous_node(setup: &Setup) -> Node {
+    let mut command = setup.command();
+    command.env("AWS_SKIP_SIGNATURE", "true").env_remove("AWS_ACCESS_KEY_ID");
+    Node::start_as(command, setup).await.unwrap()
 }
 
 impl Site {
@@ -81,9 +88,7 @@ impl Site {
             node_args: vec!["--cores=2".into()],
             logs: scratch.path().into(),
         };
-        let mut command = setup.command();
-        command.env("AWS_SKIP_SIGNATURE", "true").env_remove("AWS_ACCESS_KEY_ID");
-        let nodes = vec![Node::start_as(command, &setup).await.unwrap()];
+        let nodes = vec![start_anonymous_node(&setup).await];
         let denied = Cluster { setup, nodes };
         denied.add_source("logs", "s3://logs/app").await.unwrap();
         (denied, scratch)
@@ -407,6 +412,30 @@ async fn deleted_objects_that_are_found_after_one_with_their_lines_are_shown_too
             .await;
         assert_eq!(site.user.search(&["event", "--limit=5000"]).await.len(), 40, "{keys:?}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn an_export_that_slides_and_is_rotated_unseen_is_shown_once_on_minio() {
+    let mut site = site_with_a_rule().await;
+    let logs =
+        Vec::from_iter((0..8).map(|it| (format!("{it}/app.log"), format!("{it}/app.log.1.gz"), it * 8)));
+    for (log, _, from) in logs.iter().step_by(2) {
+        site.write(log, *from..from + 4).await;
+    }
+    site.user.cluster.nodes.clear();
+    for (log, rotated, from) in &logs {
+        for numbers in [*from..from + 6, from + 2..from + 8] {
+            let text = String::from_iter(numbers.map(|it| line(it) + "\n"));
+            site.logs.put(&object_path(&format!("app/{log}")), text.into()).await.unwrap();
+        }
+        site.put(rotated, from + 2..from + 8).await;
+        site.logs.delete(&object_path(&format!("app/{log}"))).await.unwrap();
+    }
+    site.user.cluster = Cluster::start(site.user.cluster.setup.clone(), 1).await.unwrap();
+    site.user.cluster.wait_until_indexed().await.unwrap();
+    assert_eq!(site.user.search(&["event", "--limit=5000"]).await.len(), 64);
+    assert_eq!(site.user.alerts("all", 64).await.len(), 64);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -21,12 +21,15 @@ struct Bucket {
     /// Every generation of each, oldest first.
     objects: BTreeMap<String, Vec<Object>>,
     token: String,
+    bytes_sent: usize,
 }
 
 struct Object {
     bytes: Vec<u8>,
     /// In microseconds, it is also the generation.
     written: jiff::Timestamp,
+    /// A new storage class moves this.
+    modified: jiff::Timestamp,
 }
 
 type Shared = Arc<Mutex<Bucket>>;
@@ -58,7 +61,8 @@ impl Google {
     }
 
     pub fn put(&self, key: &str, bytes: impl Into<Vec<u8>>) {
-        let object = Object { bytes: bytes.into(), written: jiff::Timestamp::now() };
+        let written = jiff::Timestamp::now();
+        let object = Object { bytes: bytes.into(), written, modified: written };
         self.bucket.lock().unwrap().objects.entry(key.into()).or_default().push(object);
     }
 }
@@ -90,11 +94,11 @@ async fn list(State(bucket): State<Shared>, Query(query): Query<HashMap<String, 
         bucket.objects.iter().filter(|(key, _)| key.starts_with(option("prefix")) && ***key > *after);
     let (mut body, mut last) = (String::new(), String::new());
     for (key, object) in objects.by_ref().take(PAGE_OBJECTS).map(|(key, all)| (key, &all[all.len() - 1])) {
-        let (etag, size, written) = (object.etag(), object.bytes.len(), object.written);
+        let (etag, size, Object { written, modified, .. }) = (object.etag(), object.bytes.len(), object);
         last = escaped(key);
         body += &format!(
             "<Contents><Key>{last}</Key><Generation>{}</Generation><MetaGeneration>1</MetaGeneration>\
-             <LastModified>{written:.3}</LastModified><ETag>{etag}</ETag><Size>{size}</Size></Contents>",
+             <LastModified>{modified:.3}</LastModified><ETag>{etag}</ETag><Size>{size}</Size></Contents>",
             written.as_microsecond()
         );
     }
@@ -113,7 +117,8 @@ async fn read(
     Query(query): Query<HashMap<String, i64>>,
     headers: HeaderMap,
 ) -> Response {
-    let (bucket, header) = (bucket.lock().unwrap(), |name| headers.get(name).map(|it| it.to_str().unwrap()));
+    let (mut bucket, header) =
+        (bucket.lock().unwrap(), |name| headers.get(name).map(|it| it.to_str().unwrap()));
     let is_wanted =
         |it: &&Object| query.get("generation").is_none_or(|wanted| *wanted == it.written.as_microsecond());
     let Some(object) = bucket.objects.get(&key).and_then(|all| all.iter().rfind(is_wanted)) else {
@@ -122,10 +127,10 @@ async fn read(
     if header("if-match").is_some_and(|etag| etag != object.etag()) {
         return error(StatusCode::PRECONDITION_FAILED, "PreconditionFailed");
     }
-    let (Object { bytes, written }, size) = (object, object.bytes.len());
+    let (Object { bytes, written, modified }, size) = (object, object.bytes.len());
     let about = [
         ("etag", object.etag()),
-        ("last-modified", written.strftime("%a, %d %b %Y %T GMT").to_string()),
+        ("last-modified", modified.strftime("%a, %d %b %Y %T GMT").to_string()),
         ("x-goog-generation", written.as_microsecond().to_string()),
         ("x-goog-stored-content-length", size.to_string()),
         ("x-goog-storage-class", "NEARLINE".into()),
@@ -141,7 +146,9 @@ async fn read(
     };
     let (first, last) = (first.parse::<usize>().unwrap(), last.parse::<usize>().unwrap().min(size - 1));
     let range = [("content-range", format!("bytes {first}-{last}/{size}"))];
-    (StatusCode::PARTIAL_CONTENT, about, range, bytes[first..=last].to_vec()).into_response()
+    let part = bytes[first..=last].to_vec();
+    bucket.bytes_sent += part.len();
+    (StatusCode::PARTIAL_CONTENT, about, range, part).into_response()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -162,4 +169,22 @@ async fn objects_are_found_under_any_name_read_as_stored_and_kept_by_their_gener
     google.put("sink/export.json.gz", gzip(&lines(3_000..5_000)));
     user.cluster.wait_until_indexed().await.unwrap();
     assert_finds(&user, 0..5_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_is_not_fetched_again_for_a_new_storage_class() {
+    let google = Google::start().await;
+    google.put("a.json", lines(0..1_000));
+    let user = start_user(None, None, &google.variables()).await;
+    user.ok(&["source", "add", "sink", "gs://logs"]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    let bytes_sent = || std::mem::take(&mut google.bucket.lock().unwrap().bytes_sent);
+    bytes_sent();
+    google.bucket.lock().unwrap().objects.get_mut("a.json").unwrap()[0].modified +=
+        jiff::SignedDuration::from_secs(1);
+    for most in [10, 0] {
+        user.cluster.wait_until_indexed().await.unwrap();
+        assert!(bytes_sent() <= most);
+    }
+    assert_finds(&user, 0..1_000).await;
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{
     Command, CommitError, FileEntry, FileFacts, FileFailure, FileOutcome, KnownBy, Ledger, PublishedFile,
-    Refusal, SIXTH, Succession,
+    Refusal, SEVENTH, SIXTH, Succession,
 };
 use spoor_model::{FileId, FileRef, FileVersion, Overwrites, Source, SourceId, Tag};
 use spoor_net::Services;
@@ -474,6 +474,12 @@ impl Reconciler {
         }
         // What was indexed of an earlier version stays, as a deleted file's lines do.
         gap.log = Some(Succession::default());
+        // A local file can be given any date.
+        if self.is_local() && self.node.catalog.format() >= SEVENTH {
+            let now = || self.node.time_at(Place::of(&self.source)).to;
+            gap.facts.dated_again =
+                Some(if task.reason == Reason::Historical { self.source.added_at } else { now() });
+        }
         (gap.facts.generation, gap.facts.known_by) = (generation, task.start.map(KnownBy::Start));
         gap.facts.checksums =
             task.glimpse.as_ref().map(|it| it.as_checksums(self.node.catalog.format())).unwrap_or_default();

@@ -11,12 +11,13 @@ mod split;
 mod waiting;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io::Read;
 
 use spoor_alerts::Lineage;
 use spoor_catalog::{Clue, FileEntry, FileOutcome, Mark, Original, Share};
 use spoor_model::rotation::{earlier_keys, follows, generation, split, uncompressed};
-use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, Reading, SourceId, TimeRange, Timestamp};
+use spoor_model::{BlockInfo, FIRST_ASIDE, FileRef, Overwrites, Reading, SourceId, TimeRange, Timestamp};
 use spoor_store::ReadError;
 
 use super::earlier::{Earlier, Found, Search, clue_of_places, has_text, next_generation};
@@ -37,6 +38,7 @@ use crate::pipeline::fetch::origin::Origin;
 use crate::pipeline::local::file::explain;
 use crate::pipeline::text::marks::{HEAD_BYTES, Marker};
 use crate::readable::old_version_of;
+use crate::versions::kept::KeptVersions;
 
 /// Under `replace`, so many earlier versions of a key are remembered for their alerts.
 const MEMORIES_KEPT: usize = 4;
@@ -143,6 +145,8 @@ impl Comparison<'_> {
             return Ok(Outcome::Wait);
         }
         self.find_by_lines().await?;
+        // It goes on all the same, to note any rebuilds that it waits for too.
+        let is_early = self.awaits_kept_versions().await?;
         self.note_strangers().await?;
         let mut outcome = self.settle_copies().await?;
         if outcome == Outcome::Index {
@@ -154,7 +158,7 @@ impl Comparison<'_> {
         if outcome != Outcome::Wait && subject.source.settings.overwrites == Overwrites::Replace {
             self.dismiss_earlier_versions().await?;
         }
-        Ok(outcome)
+        Ok(if is_early { Outcome::Wait } else { outcome })
     }
 
     async fn take_lines(&mut self) -> Result<Outcome, ReadError> {
@@ -803,13 +807,42 @@ impl Comparison<'_> {
         self.compare_starts().await
     }
 
+    /// Of the other keys that it may have been rotated or moved from.
+    async fn awaits_kept_versions(&self) -> Result<bool, ReadError> {
+        let Context { node, ledger, prerequisites, .. } = self.context;
+        let (Origin::Bucket(logs), Some(prerequisites), None) =
+            (&self.subject.origin, prerequisites, self.log)
+        else {
+            return Ok(false);
+        };
+        let Some(kept) = KeptVersions::of(node, &self.subject.source).filter(|_| !self.subject.is_old) else {
+            return Ok(false);
+        };
+        let may_be_its_log = |it: &&Earlier| {
+            let FileRef { source, version, .. } = &it.entry.file;
+            (follows(&self.file.key, &it.name) || it.whole.is_some())
+                && version.id.is_some()
+                && *source == self.subject.file.source
+                && it.name != self.file.key
+                && !self.subject.exclusions.contain(&it.name)
+        };
+        let mut awaits = false;
+        for key in BTreeSet::from_iter(self.found.entries.iter().filter(may_be_its_log).map(|it| &it.name)) {
+            awaits |= prerequisites.note_kept_version((ledger, &kept, logs), key, &self.file.version).await?;
+        }
+        Ok(awaits)
+    }
+
     async fn awaits_rebuild(&self) -> Result<bool, ReadError> {
-        let (Origin::Bucket(logs), Some(lost_rows)) = (&self.subject.origin, &self.context.lost_rows) else {
+        let (Origin::Bucket(logs), Some(prerequisites)) = (&self.subject.origin, &self.context.prerequisites)
+        else {
             return Ok(false);
         };
         let mut awaits = false;
         for earlier in self.found.entries.iter().filter(|it| !it.is_rest() && !it.name.starts_with("../")) {
-            awaits |= lost_rows.note(self.context.ledger, logs, &earlier.name, &earlier.entry).await?;
+            awaits |= prerequisites
+                .note_lost_rows(self.context.ledger, logs, &earlier.name, &earlier.entry)
+                .await?;
         }
         Ok(awaits)
     }
@@ -1079,6 +1112,7 @@ impl Comparison<'_> {
             if is_version
                 && (is_replaced(entry) || (!entry.is_listed() && memories > MEMORIES_KEPT))
                 && self.holder_of(at).await?.is_none()
+                && !self.awaits_its_copy(at).await?
             {
                 self.give(at, Gift::None(Share::Dismissed));
             } else {
@@ -1086,6 +1120,27 @@ impl Comparison<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Whether a rotation has copied all of a replaced text. The copy then takes its lines over, with the times that they were given.
+    async fn awaits_its_copy(&self, at: usize) -> Result<bool, ReadError> {
+        let (Earlier { entry, name, .. }, source) = (&self.found.entries[at], self.subject.file.source);
+        let text = entry.facts.stream.as_ref().filter(|it| !it.is_rest && entry.facts.guessed_times > 0);
+        let Some((folder, text)) = self.subject.folder.clone().zip(text) else { return Ok(false) };
+        let name = name.clone();
+        for key in blocking(move || folder.neighbours(&name).rotated_from(&name).to_vec()).await? {
+            let Some(copy) = look(self.subject, &key).await? else { continue };
+            let known = self.context.ledger.file(source, &key).await.map_err(unavailable)?;
+            let is_settled = |it: FileEntry| {
+                it.facts.duplicate_of.is_none() && it.file.version.same_content(&copy.version)
+            };
+            if !known.is_some_and(is_settled)
+                && starts_with(self.context, self.subject, &copy, text.mark).await? == Some(true)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn into_plan(mut self) -> Result<Plan, ReadError> {

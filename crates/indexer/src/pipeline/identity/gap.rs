@@ -1,22 +1,25 @@
 //! Makes up for a comparison that could not be made when an object was overwritten, since its old version was denied.
 //!
 //! The texts that followed it show all their lines, so the old version may show only the others. journal/object-versions.md
-//! says why the gap names them by their logs.
+//! says why the gap names them by their logs. The same goes for a rest whose segment is lost.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::future::ready;
 use std::ops::Bound::Unbounded;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use spoor_catalog::{CatalogError, FileEntry};
-use spoor_model::{BlockInfo, FIRST_ASIDE, Overwrites, TimeRange};
-use spoor_store::ReadError;
+use spoor_model::{BlockInfo, FIRST_ASIDE, FileRef, Overwrites, TimeRange};
+use spoor_store::{ReadError, Reader};
 
 use super::evidence::{Pair, Relation};
 use super::lines::{Equality, Line, Survey, Surveyor, ZONES_APART};
 use super::saved;
 use super::subject::{Context, Subject, unavailable};
 use crate::node::Place;
+use crate::pipeline::fetch::origin::Origin;
 use crate::readable::old_version_of;
 
 /// Which of a gap's lines its successors show.
@@ -64,7 +67,7 @@ pub async fn taken_from(
     gap: &FileEntry,
     successors: &[FileEntry],
 ) -> Result<Taken, ReadError> {
-    let (settings, overwrites) = (subject.source.settings.read.clone(), subject.source.settings.overwrites);
+    let overwrites = subject.source.settings.overwrites;
     let (equality, stated) = (Equality::under(overwrites), gap.stated());
     let reach = match overwrites == Overwrites::Keep && !stated.is_empty() {
         true => TimeRange { from: stated.from.minus(ZONES_APART), to: stated.to.plus(ZONES_APART) },
@@ -76,18 +79,8 @@ pub async fn taken_from(
         shown.extend(lines);
         is_same_key |= entry.name() == gap.name();
     }
-    let file = subject.file.clone();
-    let surveyor = Surveyor {
-        file: file.clone(),
-        settings,
-        reading: crate::failure::reading_of(context.ledger.snapshot(), &subject.source).version,
-        equality,
-        is_open: false,
-        from: 0,
-        only_times: false,
-    };
-    let read = context.tools.read((subject.origin.clone(), file), |stored| surveyor.read(stored));
-    let Some(old) = read.await?.transpose()?.filter(|it| it.records > 0) else { return Ok(Taken::Unknown) };
+    let old = survey(context, subject, subject.origin.clone(), subject.file.clone()).await?;
+    let Some(old) = old.filter(|it| it.records > 0) else { return Ok(Taken::Unknown) };
     let shared = Survey::of(shown).share(&old.lines, false);
     // Only a text that was near enough to be in doubt became a successor.
     let relation = Relation { is_same_key, is_namesake: true, is_same_folder: true, ..Relation::default() };
@@ -106,6 +99,54 @@ pub async fn taken_from(
         true if shared.records() == old.records => Taken::All,
         true => Taken::Lines(shared.given.iter().map(|line| line.number).collect()),
     })
+}
+
+/// The subject is the version that a rest was left of. Gives the sorted numbers of its lines that the later versions of its key
+/// have, or that have expired, if exactly as many are left as the rest had.
+pub async fn not_in_rest(
+    context: &Context<'_>,
+    subject: &Subject<'_>,
+    (rest, logs): (&FileEntry, &Reader),
+) -> Result<Option<Vec<u64>>, ReadError> {
+    let (ledger, source, key) = (context.ledger, rest.file.source, rest.name());
+    let Some(mut old) = survey(context, subject, subject.origin.clone(), subject.file.clone()).await? else {
+        return Ok(None);
+    };
+    let mut later = ledger.displaced(source, key).await.map_err(unavailable)?;
+    later.extend(ledger.file(source, key).await.map_err(unavailable)?);
+    later.retain(|it| it.facts.generation > rest.facts.generation);
+    later.sort_by_key(|it| Reverse(it.facts.generation));
+    let is_elsewhere =
+        |line: &&Line| !line.is_aside() && line.time().is_some_and(|it| !rest.time().contains(it));
+    let elsewhere = Vec::from_iter(old.lines.iter().filter(is_elsewhere).copied());
+    old.take(&old.share(&elsewhere, false));
+    while old.free_records() > rest.records()
+        && let Some(next) = later.pop()
+    {
+        let Some(kept) = old_version_of(logs, key, &next).await? else { continue };
+        let file = FileRef { key: key.into(), ..next.file };
+        let text = survey(context, subject, Origin::OldVersion(kept.into()), file.into()).await?;
+        old.take(&old.share(&text.unwrap_or_default().lines, true));
+    }
+    Ok((old.free_records() == rest.records()).then(|| old.taken()))
+}
+
+async fn survey(
+    context: &Context<'_>,
+    Subject { source, .. }: &Subject<'_>,
+    origin: Origin,
+    file: Arc<FileRef>,
+) -> Result<Option<Survey>, ReadError> {
+    let surveyor = Surveyor {
+        file: file.clone(),
+        settings: source.settings.read.clone(),
+        reading: crate::failure::reading_of(context.ledger.snapshot(), source).version,
+        equality: Equality::under(source.settings.overwrites),
+        is_open: false,
+        from: 0,
+        only_times: false,
+    };
+    context.tools.read((origin, file), |stored| surveyor.read(stored)).await?.transpose()
 }
 
 async fn lines_of(

@@ -224,6 +224,10 @@ impl Survey {
             .collect()
     }
 
+    pub fn free_records(&self) -> u64 {
+        self.is_taken[..self.ends.len()].iter().filter(|is_taken| !**is_taken).count() as u64
+    }
+
     pub fn has_free_records(&self) -> bool {
         self.is_taken[..self.ends.len()].contains(&false)
     }

@@ -205,21 +205,22 @@ impl Sample {
         Ok(holders)
     }
 
-    /// Whether one of these files has an equal line. Their segments are uploaded, but not committed.
-    pub async fn is_in_any(
+    /// One of these files that has an equal line. Their segments are uploaded, but not committed.
+    pub async fn holder_among(
         &self,
         hunt: &Hunt,
         context: &Context<'_>,
         subject: &Subject<'_>,
         (files, segments): (&[FileId], &[SegmentMeta]),
-    ) -> Result<bool, ReadError> {
+    ) -> Result<Option<FileId>, ReadError> {
         let segments = Vec::from_iter(segments.iter().filter(|it| self.is_near(it)).map(|it| (it, &[][..])));
         for row in self.rows(context, subject, segments).await? {
-            if files.contains(&row.info.file.id) && self.may_be_in(hunt, context, subject, row).await? {
-                return Ok(true);
+            let id = row.info.file.id;
+            if files.contains(&id) && self.may_be_in(hunt, context, subject, row).await? {
+                return Ok(Some(id));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     fn is_near(&self, segment: &SegmentMeta) -> bool {

@@ -9,7 +9,7 @@ use spoor_model::rotation::split;
 use spoor_model::{FileRef, FileVersion, Overwrites, Source};
 use spoor_store::{Abilities, ReadError};
 
-use super::lost_rows::LostRows;
+use super::prerequisites::Prerequisites;
 use crate::exclusions::Exclusions;
 use crate::node::Node;
 use crate::pipeline::fetch::origin::Origin;
@@ -23,7 +23,7 @@ pub struct Context<'a> {
     pub ledger: &'a Ledger,
     pub tools: &'a Tools,
     pub divisions: Vec<Overlap<'a>>,
-    pub lost_rows: Option<Arc<LostRows>>,
+    pub prerequisites: Option<Arc<Prerequisites>>,
 }
 
 pub struct Subject<'a> {

@@ -26,7 +26,7 @@ use tokio::time::Instant;
 
 use self::arrivals::Arrivals;
 use self::log_name::{log_name_for_ids, origin_after_restore};
-use self::published::{duplicate, failed, indexed};
+use self::published::{duplicate, failed, indexed, note_places};
 use self::screening::Finding;
 use crate::exclusions::divisions;
 use crate::failure::{CRASHES, Failure, TROUBLES_UNTIL_FAILED};
@@ -35,8 +35,8 @@ use crate::pipeline::admit::{Admitted, Turn, admit, trouble};
 use crate::pipeline::fetch::input::FileInput;
 use crate::pipeline::fetch::origin::Origin;
 use crate::pipeline::fetch::tools::Tools;
-use crate::pipeline::identity::lost_rows::LostRows;
 use crate::pipeline::identity::past::Review;
+use crate::pipeline::identity::prerequisites::Prerequisites;
 use crate::pipeline::identity::{self, Context, Verdict as Identity};
 use crate::pipeline::index::assignment::{Assignment, FileToRead, Uploaded};
 use crate::pipeline::index::crew::{Fault, FileResult, ReadResults, Stripe};
@@ -73,7 +73,7 @@ pub(super) struct Job {
     /// Given up once the threads are done, so that the next job starts while this one commits.
     slot: Option<Slot>,
     /// `None` if no file is to wait for a rebuild.
-    lost_rows: Option<Arc<LostRows>>,
+    prerequisites: Option<Arc<Prerequisites>>,
     /// By position in the lease. `None` while a file is undecided.
     outcomes: Vec<Option<Outcome>>,
     /// Those that later files may contain, with their positions.
@@ -97,19 +97,20 @@ impl Job {
         files: Vec<LeasedFile>,
         held: Option<(LeaseId, Slot)>,
     ) -> Vec<Outcome> {
-        let attempt =
-            |files, held, lost_rows| Self::attempt(node.clone(), tools.clone(), files, held, lost_rows);
-        let lost_rows = Arc::new(LostRows::default());
-        let mut outcomes = attempt(files.clone(), held, Some(lost_rows.clone())).await;
-        let rebuilds = lost_rows.take();
-        if rebuilds.is_empty() {
+        let attempt = |files, held, prerequisites| {
+            Self::attempt(node.clone(), tools.clone(), files, held, prerequisites)
+        };
+        let prerequisites = Arc::new(Prerequisites::default());
+        let mut outcomes = attempt(files.clone(), held, Some(prerequisites.clone())).await;
+        let first = prerequisites.take();
+        if first.is_empty() {
             return outcomes;
         }
-        let rebuilt = attempt(rebuilds, None, None).await;
+        let done = attempt(first, None, None).await;
         let (waiting, places): (Vec<_>, Vec<_>) =
             files.into_iter().zip(&mut outcomes).filter(|(_, it)| **it == Outcome::Unfinished).unzip();
-        // One that cannot be rebuilt must not hold up its successor.
-        let later = match rebuilt.into_iter().find(|it| matches!(it, Outcome::Again | Outcome::Trouble(_))) {
+        // One that cannot be indexed must not hold up its successor.
+        let later = match done.into_iter().find(|it| matches!(it, Outcome::Again | Outcome::Trouble(_))) {
             Some(setback) => vec![setback; waiting.len()],
             None => attempt(waiting, None, None).await,
         };
@@ -122,7 +123,7 @@ impl Job {
         tools: Tools,
         files: Vec<LeasedFile>,
         held: Option<(LeaseId, Slot)>,
-        lost_rows: Option<Arc<LostRows>>,
+        prerequisites: Option<Arc<Prerequisites>>,
     ) -> Vec<Outcome> {
         let (outcomes, (lease, slot)) = (vec![None; files.len()], held.unzip());
         let tasks = files.iter().map(|it| &it.task).enumerate();
@@ -138,7 +139,7 @@ impl Job {
             started: Instant::now(),
             may_share: lease.filter(|_| files.len() == 1),
             slot,
-            lost_rows,
+            prerequisites,
             outcomes,
             parts,
             to_read,
@@ -191,7 +192,9 @@ impl Job {
             self.outcomes[position] = Some(outcome);
         }
         self.to_read.retain(|file| self.outcomes[file.position].is_none());
-        use_old_versions(&mut self.to_read).await.map_err(trouble)?;
+        let (node, tools) = (&*self.node, &self.tools);
+        let context = Context { node, ledger: &ledger, tools, divisions: Vec::new(), prerequisites: None };
+        use_old_versions(&context, &mut self.to_read).await.map_err(trouble)?;
         let is_lost = |it: &mut Admitted| it.is_displaced() && it.origin.is_current();
         for admitted in Vec::from_iter(self.to_read.extract_if(.., is_lost)) {
             let kept = Kept { cause: "replaced".into(), may_pass: false };
@@ -294,8 +297,13 @@ impl Job {
 
     async fn compare_gaps(&mut self, ledger: &Ledger) -> Result<(), Outcome> {
         let (node, tools) = (&self.node, &self.tools);
-        let context =
-            Context { node, ledger, tools, divisions: divisions(node, ledger.snapshot()), lost_rows: None };
+        let context = Context {
+            node,
+            ledger,
+            tools,
+            divisions: divisions(node, ledger.snapshot()),
+            prerequisites: None,
+        };
         for (gap, is_all_shown) in
             use_old_versions_of_gaps(&context, &mut self.to_read).await.map_err(trouble)?
         {
@@ -311,8 +319,8 @@ impl Job {
     /// originals of the local copies.
     async fn compare(&mut self, ledger: &Ledger) -> Result<Vec<(usize, Folder, Original)>, Outcome> {
         let (node, tools, files) = (self.node.clone(), self.tools.clone(), std::mem::take(&mut self.to_read));
-        let (divisions, lost_rows) = (divisions(&node, ledger.snapshot()), self.lost_rows.clone());
-        let context = &Context { node: &node, ledger, tools: &tools, divisions, lost_rows };
+        let (divisions, prerequisites) = (divisions(&node, ledger.snapshot()), self.prerequisites.clone());
+        let context = &Context { node: &node, ledger, tools: &tools, divisions, prerequisites };
         let compare = |mut file: Admitted| async move {
             let verdict = compare_next_version(context, &mut file).await;
             (file, verdict)
@@ -520,7 +528,7 @@ impl Job {
         }
         let mut misjudged = Vec::new();
         let (node, tools, ledger) = (&*self.node, &self.tools, &self.node.catalog.ledger());
-        let context = Context { node, ledger, tools, divisions: Vec::new(), lost_rows: None };
+        let context = Context { node, ledger, tools, divisions: Vec::new(), prerequisites: None };
         for (admitted, result) in self.to_read.iter_mut().zip(&results.files) {
             if !results.spoiled && note_misjudgement(&context, admitted, result).await? {
                 misjudged.push(admitted);
@@ -600,7 +608,7 @@ impl Job {
             return Ok(false);
         }
         let (node, tools, ledger) = (&*self.node, &self.tools, self.node.catalog.ledger());
-        let context = &Context { node, ledger: &ledger, tools, divisions: Vec::new(), lost_rows: None };
+        let context = &Context { node, ledger: &ledger, tools, divisions: Vec::new(), prerequisites: None };
         let check = |(at, mut file): (usize, Admitted)| async move {
             let outcome = skipped_versions::if_it_lives_on(context, &file, &results[at]).await?;
             if outcome == Some(FileOutcome::Forgotten) {
@@ -640,7 +648,7 @@ impl Job {
     ) -> Result<bool, Outcome> {
         let ledger = self.node.catalog.ledger();
         let (node, tools) = (&*self.node, &self.tools);
-        let context = Context { node, ledger: &ledger, tools, divisions: Vec::new(), lost_rows: None };
+        let context = Context { node, ledger: &ledger, tools, divisions: Vec::new(), prerequisites: None };
         let found = kin::find(&context, &mut self.to_read, results, segments).await?;
         let mut others = Vec::new();
         for ((mut file, kin), result) in std::mem::take(&mut self.to_read).into_iter().zip(found).zip(results)
@@ -687,6 +695,7 @@ impl Job {
         if files.is_empty() {
             return Ok(());
         }
+        note_places(&self.node, &mut files).await;
         crate::timeline::reached("uploaded", files.iter().map(|it| &*it.file.key));
         for PublishedFile { facts, .. } in &mut files {
             (facts.read_as_of, facts.listed.version) = (self.as_of, self.watcher.version());

@@ -1,24 +1,55 @@
 //! What the ledger is to say of a file once it has been read, has failed, or has turned out to be a copy.
 
+use std::fs;
+use std::path::PathBuf;
+
 use spoor_catalog::{
-    Clue, FileEntry, FileFacts, FileOutcome, KnownBy, Original, PublishedFile, Stream, Succession,
+    Clue, FileEntry, FileFacts, FileOutcome, KnownBy, Original, PublishedFile, SEVENTH, Stream, Succession,
 };
 use spoor_model::{FIRST_ASIDE, FileRef, ObjectId, Reading, TimeRange};
 use spoor_records::FileSummary;
 
 use crate::failure::damage_is_dismissed;
+use crate::node::Node;
 use crate::pipeline::admit::Admitted;
 use crate::pipeline::fetch::origin::Origin;
 use crate::pipeline::identity::{Text, next_generation};
 use crate::pipeline::index::crew::FileResult;
 use crate::pipeline::index::doubts::{ENDS_IN_LIST, broken_end};
 use crate::pipeline::index::findings::Findings;
+use crate::pipeline::local::folder::Stat;
+use crate::views::FolderId;
 
 /// It takes no lines, so an earlier version stays.
 pub(super) fn failed(admitted: &Admitted, outcome: FileOutcome) -> PublishedFile {
     let mut file = published(admitted, outcome, Succession::default());
     file.facts.generation = next_generation(admitted.replaces.as_ref());
     file
+}
+
+/// For the gap of a local file, notes when that landed, and the folders that a failed one is in. Those tell its removal from
+/// its volume's absence.
+pub(super) async fn note_places(node: &Node, files: &mut [PublishedFile]) {
+    let snapshot = node.catalog.latest();
+    for PublishedFile { file, outcome, facts, .. } in
+        files.iter_mut().filter(|it| it.file.version.etag.inode().is_some())
+    {
+        let has_failed = outcome.failure().is_some();
+        let is_due = (has_failed || facts.cut_short.is_some()) && node.catalog.format() >= SEVENTH;
+        let Some(state) = snapshot.source(file.source).filter(|_| is_due) else { continue };
+        let (root, key, tag) =
+            (PathBuf::from(&state.source.url), file.key.clone(), file.version.etag.clone());
+        let look = move || {
+            let stat = Stat::of(&fs::metadata(root.join(&key)).ok()?).ok()?;
+            (stat.version.etag == tag).then(|| (stat.changed, FolderId::all_above(&root, &key)))
+        };
+        if let Ok(Some((landed, folders))) = tokio::task::spawn_blocking(look).await {
+            facts.dated_again = Some(landed);
+            if has_failed {
+                facts.checksums = serde_json::to_vec(&folders).unwrap_or_default();
+            }
+        }
+    }
 }
 
 pub(super) fn duplicate(admitted: &Admitted, original: Original) -> PublishedFile {
@@ -83,7 +114,7 @@ pub(super) fn indexed(
     {
         let seen = &admitted.leased.task.version;
         let is_later = origin.is_current() && old.was_uploaded_again(seen);
-        file.facts.uploaded_again = if is_later { Some(seen.modified) } else { old.facts.uploaded_again };
+        file.facts.dated_again = if is_later { Some(seen.modified) } else { old.facts.dated_again };
     }
     // Or a live log would have to be dismissed again each time that it grows.
     file.facts.undecoded_is_dismissed = replaces.as_ref().or(plan.continued()).is_some_and(|old| {

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use spoor_catalog::{CatalogError, Clue, Guard, Lead, Ledger};
 use spoor_model::rotation::{are_namesakes, split};
-use spoor_model::{Reading, SegmentMeta, TimeRange};
+use spoor_model::{FileId, Reading, SegmentMeta, TimeRange};
 
 use crate::pipeline::admit::{Admitted, trouble};
 use crate::pipeline::fetch::origin::Origin;
@@ -39,7 +39,18 @@ pub(crate) async fn find(
     let hunt = &Hunt::of(results.iter().filter_map(|it| it.first_row.as_ref()));
     let by_rows =
         stream::iter(0..files.len()).map(|at| by_first_row(context, hunt, (files, results, segments), at));
-    let mut found: Vec<_> = by_rows.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+    let (mut found, holders): (Vec<_>, Vec<_>) = by_rows.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
+    // A file that has the first row of a later and smaller one may be a compaction that is dated between its parts.
+    for (later, holder) in holders.into_iter().enumerate() {
+        let Some(at) = files.iter().position(|it| Some(it.item.file.id) == holder) else { continue };
+        let records = |at: usize| results[at].read.as_ref().map_or(0, |it| it.records);
+        let is_uncompared = !files[at].plan.is_rewrite && !files[at].subject(context.node).has_kin;
+        if found[at] == Kin::None && records(later) < records(at) && is_uncompared {
+            let is_first =
+                files.iter().all(|it| !it.leased.task.is_older_neighbour_of(&files[at].leased.task));
+            found[at] = if is_first { Kin::InLedger } else { Kin::InBatch };
+        }
+    }
     let mut in_batch = HashMap::<_, Vec<String>>::new();
     let mut order = Vec::from_iter((0..files.len()).filter(|&at| found[at] == Kin::None));
     order.sort_by_key(|&at| is_uncompared(&files[at]));
@@ -78,21 +89,21 @@ fn is_uncompared(file: &Admitted) -> bool {
 }
 
 /// A Parquet file may be a rewrite of others if one has its first row. It must then be compared with all that were
-/// [written before it](crate::writing_order), so those of its batch are saved first.
+/// [written before it](crate::writing_order), so those of its batch are saved first. Also gives the one of those that has the row.
 async fn by_first_row(
     context: &Context<'_>,
     hunt: &Hunt,
     (files, results, segments): (&[Admitted], &[FileResult], &[SegmentMeta]),
     at: usize,
-) -> Result<Kin, Outcome> {
+) -> Result<(Kin, Option<FileId>), Outcome> {
     let (file, result) = (&files[at], &results[at]);
     let is_open = result.read.is_ok() && !file.item.is_redone && !file.plan.is_rewrite;
     let Some(row) = result.first_row.as_ref().filter(|_| is_open) else {
-        return by_first_line(context, file, result).await;
+        return Ok((by_first_line(context, file, result).await?, None));
     };
     let places = context.ledger.leads(file.item.file.source, clue_of_places(result.mark));
     if is_uncompared(file) && !places.await.map_err(trouble)?.is_empty() {
-        return Ok(Kin::InLedger);
+        return Ok((Kin::InLedger, None));
     }
     let older_within = |times: TimeRange| {
         let is_older = |(other, its): &(&Admitted, &FileResult)| {
@@ -106,16 +117,18 @@ async fn by_first_row(
     // An old local file is compared by its rows only once they are known to lead somewhere.
     let was_hunted = file.plan.can_change && (!subject.is_old || subject.has_kin);
     if !has_two_times(result.findings.stated) || (is_first && was_hunted) {
-        return Ok(Kin::None);
+        return Ok((Kin::None, None));
     }
     let holders = row.holders_in(hunt, context, &subject).await.map_err(trouble)?;
     if holders.iter().any(|it| !subject.is_old || split(it.name()).0 == file.leased.task.folder()) {
-        return Ok(if is_first { Kin::InLedger } else { Kin::InBatch });
+        return Ok((if is_first { Kin::InLedger } else { Kin::InBatch }, None));
     }
     let older = if is_first { Vec::new() } else { older_within(TimeRange::at(row.time)) };
-    let is_in_batch = !older.is_empty()
-        && row.is_in_any(hunt, context, &subject, (&older, segments)).await.map_err(trouble)?;
-    Ok(if is_in_batch { Kin::InBatch } else { Kin::None })
+    if older.is_empty() {
+        return Ok((Kin::None, None));
+    }
+    let holder = row.holder_among(hunt, context, &subject, (&older, segments)).await.map_err(trouble)?;
+    Ok((holder.map_or(Kin::None, |_| Kin::InBatch), holder))
 }
 
 /// Format 4 left no clue of how an object opens. One gets it at its turn in the upgrade, unless it has gone by then.

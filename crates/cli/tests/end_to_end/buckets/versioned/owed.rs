@@ -7,6 +7,7 @@ use std::time::Duration;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use object_store::ObjectStoreExt;
 use spoor_lab::harness::wait_for;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -15,28 +16,38 @@ use super::{LIST_VERSIONS, Site, site_with_a_rule};
 use crate::clouds::{pass_on, serve};
 use crate::user::User;
 
-const LISTINGS: Option<&str> = Some("versions=");
-const READS: Option<&str> = Some("versionId=");
+pub const LISTINGS: Option<&str> = Some("versions=");
+pub const READS: Option<&str> = Some("versionId=");
 
 /// A node behind a proxy, since MinIO lets whoever may list objects list their versions too.
-struct Reader {
-    site: Site,
-    user: User,
-    /// Requests whose queries have this text.
-    denied: Arc<watch::Sender<Option<&'static str>>>,
+pub struct Reader {
+    pub(super) site: Site,
+    pub user: User,
+    /// Requests whose URLs have this text.
+    pub denied: Arc<watch::Sender<Option<&'static str>>>,
     _proxy: AbortOnDropHandle<std::io::Result<()>>,
 }
 
 impl Reader {
-    /// It has a rule, and has read `a.gz` with these lines.
+    /// It has read `a.gz` with these lines.
     async fn of(numbers: Range<u32>) -> Self {
+        let reader = Self::start(true).await;
+        reader.site.put("a.gz", numbers).await;
+        wait(&reader.user).await;
+        reader
+    }
+
+    /// With a rule.
+    pub async fn start(keeps_versions: bool) -> Self {
         let (site, denied) = (Site::new().await, Arc::new(watch::Sender::new(None)));
-        site.turn_versioning_on().await;
+        if keeps_versions {
+            site.turn_versioning_on().await;
+        }
         site.let_anyone_read(LIST_VERSIONS).await;
         let (origin, now_denied) = (site.minio.endpoint.clone(), denied.clone());
         let deny = move |request: Request| async move {
             let denied = *now_denied.borrow();
-            match request.uri().query().zip(denied).is_some_and(|(query, text)| query.contains(text)) {
+            match denied.is_some_and(|text| request.uri().to_string().contains(text)) {
                 true => (StatusCode::FORBIDDEN, "<Error><Code>AccessDenied</Code></Error>").into_response(),
                 false => pass_on(&origin, request).await,
             }
@@ -45,8 +56,6 @@ impl Reader {
         let (cluster, scratch) = site.anonymous_cluster(&proxy).await;
         let user = User { cluster, scratch };
         user.add_rules("id: all\nquery: event\n").await;
-        wait(&user).await;
-        site.put("a.gz", numbers).await;
         wait(&user).await;
         Self { site, user, denied, _proxy }
     }
@@ -68,7 +77,7 @@ impl Reader {
 }
 
 /// It must end even if files have failed.
-async fn wait(user: &User) {
+pub async fn wait(user: &User) {
     let _ = tokio::time::timeout(Duration::from_secs(100), user.cluster.wait_until_indexed()).await.unwrap();
 }
 
@@ -90,10 +99,40 @@ async fn a_version_that_could_not_be_listed_stays_owed_through_changes_of_its_so
     reader.denied.send_replace(LISTINGS);
     reader.miss(&[10..20, 20..30], false).await;
     reader.user.ok(&["source", "reindex", "logs"]).await;
+    for retention in ["--retention=1000d", "--retention=2000d"] {
+        reader.user.ok(&["source", "set", "logs", retention]).await;
+    }
     assert_eq!(lines_once_whole(&reader.user).await, 20);
     reader.denied.send_replace(None);
     assert_eq!(lines_once_whole(&reader.user).await, 30);
     assert_eq!(reader.user.alerts("all", 30).await.len(), 30);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: docs/known-issues.md describes it"]
+async fn known_issue_a_version_that_could_not_be_listed_stays_owed_when_a_folder_gets_a_source() {
+    let reader = Reader::of(0..10).await;
+    reader.denied.send_replace(LISTINGS);
+    reader.miss(&[10..20, 20..30], false).await;
+    // A node knows its bucket's time only to a second or two.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    reader.user.ok(&["source", "set", "logs", "--exclude=inner/*"]).await;
+    reader.user.ok(&["source", "add", "inner", "s3://logs/app/inner"]).await;
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 30);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: docs/known-issues.md describes it"]
+async fn known_issue_a_version_that_is_found_late_does_not_double_an_undated_present_one() {
+    let reader = Reader::of(0..10).await;
+    reader.denied.send_replace(LISTINGS);
+    reader.user.ok(&["source", "set", "logs", "--exclude=*.gz"]).await;
+    reader.site.put("a.gz", 10..20).await;
+    reader.site.logs.put(&"app/a.gz".into(), "an event with no time\n".into()).await.unwrap();
+    reader.miss(&[], false).await;
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 21);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -130,6 +169,21 @@ async fn versions_that_are_read_after_the_object_which_they_became_add_no_line_o
         let [lines, before] = lines_after_a_move(LISTINGS, end).await;
         assert_eq!(lines, before);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_log_that_is_rotated_while_all_reads_are_denied_is_shown_once_on_minio() {
+    let reader = Reader::of(0..4).await;
+    reader.denied.send_replace(Some("/logs/app/"));
+    reader.site.put("a.gz", 4..7).await;
+    reader.site.put("archive/a-2026-03-01.gz", 4..7).await;
+    reader.site.delete("a.gz").await;
+    reader.site.put("a.gz", 7..9).await;
+    wait(&reader.user).await;
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 9);
+    assert_eq!(reader.user.alerts("all", 9).await.len(), 9);
 }
 
 /// Without its delete marker, nothing shows that the key's first text was moved.

@@ -3,7 +3,7 @@
 //! Its parts must be gone, or it could be a second log that says the same. But a table keeps the files that it has compacted for
 //! days, and may spread one over several. So a Parquet file takes its rows from any others of its folder that have them all.
 
-use spoor_catalog::{FileEntry, FileOutcome, Share};
+use spoor_catalog::{FileEntry, FileOutcome, Original, Share};
 use spoor_model::rotation::split;
 use spoor_store::ReadError;
 
@@ -11,6 +11,8 @@ use super::super::earlier::Earlier;
 use super::super::lines::{has_two_times, times_of};
 use super::super::plan::Gift;
 use super::super::record_sum::RecordSum;
+use super::super::subject::Seen;
+use super::split::Siblings;
 use super::{Comparison, Outcome};
 
 impl Comparison<'_> {
@@ -42,10 +44,12 @@ impl Comparison<'_> {
             .chain(went_before.map(|it| &it.entry))
             .find(|it| self.is_first_part(it));
         let of_table = || others().find(|it| self.is_of_its_table(it)).map(|it| &it.entry);
-        let Some(part) = first.or_else(of_table) else {
+        // Its first row may be in a part that is still unread.
+        let own = Some(&*self.file.key).filter(|_| self.is_parquet && self.subject.has_kin);
+        let Some(part) = first.or_else(of_table).map(FileEntry::name).or(own) else {
             return Ok(Outcome::Index);
         };
-        let folder = split(part.name()).0.to_owned();
+        let folder = split(part).0.to_owned();
         let is_table = self.is_parquet && folder == split(&self.file.key).0;
         let mut survey = self.lines(self.plan.old_bytes).await?.survey;
         survey.take_numbers(&self.plan.taken);
@@ -100,7 +104,10 @@ impl Comparison<'_> {
             }
         }
         // One with lines of its own may be another host's.
-        if survey.has_free_records() {
+        let has_more = survey.has_free_records();
+        let has_whole_parts =
+            !parts.is_empty() && parts.iter().all(|(.., gift)| matches!(gift, Gift::Matches(_)));
+        if has_more && !(is_table && has_whole_parts && self.has_unread_parts(&survey).await?) {
             return Ok(Outcome::Index);
         }
         if parts.len() + expired.len() > usize::from(self.log.is_none()) {
@@ -108,11 +115,19 @@ impl Comparison<'_> {
         }
         // So may one that only repeats a single file, unless other new files have the rest of that.
         if let [(at, ..)] = parts[..]
+            && !has_more
             && self.log.is_none()
             && self.expired_parts.is_empty()
             && !self.found.entries[at].is_rest()
-            && !(is_table && self.is_split_from(at, &survey).await?)
+            && !(is_table && self.is_split_from(at, &survey, Siblings::Unread).await?)
         {
+            if is_table
+                && self.is_split_from(at, &survey, Siblings::AlsoItsParts).await?
+                && let Some(Seen { key, version, .. }) = self.holder_of(at).await?
+            {
+                self.plan.spent = Some(survey.mark);
+                return Ok(Outcome::Copy(Original { key, etag: version.etag }));
+            }
             return Ok(if self.may_wait() { Outcome::Wait } else { Outcome::Index });
         }
         self.plan.is_rewrite = true;
