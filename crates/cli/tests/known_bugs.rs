@@ -12,7 +12,6 @@ const PORTS_PER_SCRIPT: usize = 100;
 const WITH_TESTS_ELSEWHERE: &[&str] = &[
     "small_files_are_over_scan_limit",
     "growing_object_leaves_false_gap",
-    "copytruncate_under_replace_dates_lines_anew",
     "hunt_alerts_twice_on_trimmed_copy",
     "versions_read_late_double_moved_object",
     "restore_changes_ids_of_undated_scheduled_alerts",
@@ -58,13 +57,7 @@ macro_rules! expected_to_fail {
 
 expected_to_fail! {
     known_issue_reindex_passes_over_lost_counted_matches,
-    known_issue_append_blob_made_anew_leaves_no_gap,
-    known_issue_flow_log_replaced_before_its_fetch_leaves_no_gap,
     known_issue_new_log_after_source_is_added_again_is_not_counted,
-    known_issue_replica_with_an_old_date_never_pages,
-    known_issue_blob_with_new_metadata_is_lost_and_pages,
-    known_issue_copied_table_doubles_its_rows,
-    known_issue_write_to_empty_mount_point_ends_a_gap,
     known_issue_mixed_releases_give_counts_of_neither,
     known_issue_upgrade_alerts_again_on_lines_joined_at_cr,
     known_issue_upgrade_pages_for_a_burst_of_long_ago,
@@ -74,7 +67,5 @@ expected_to_fail! {
     known_issue_undated_log_that_repeats_itself_never_alerts_again,
     known_issue_expired_exception_blocks_edit,
     known_issue_flood_in_growing_log_alerts_line_by_line,
-    known_issue_new_storage_class_reads_google_logs_again,
-    known_issue_lost_copy_is_not_rebuilt_from_kept_version,
     known_issue_upgrade_records_alerts_of_saved_results_again,
 }
