@@ -14,7 +14,6 @@ use spoor_catalog::{CatalogError, FileEntry, Ledger};
 use spoor_model::{FileId, FileRef, FileVersion, SourceId};
 use spoor_store::{OldVersion, ReadError, Reader, object_path};
 
-use super::subject::unavailable;
 use crate::protocol::LeasedFile;
 use crate::readable::old_version_of;
 use crate::task::{Reason, Task};
@@ -85,6 +84,10 @@ impl Prerequisites {
         };
         std::mem::take(&mut *self.0.lock()).into_values().map(lease).collect()
     }
+}
+
+fn unavailable(error: CatalogError) -> ReadError {
+    ReadError::Unavailable(error.to_string())
 }
 
 async fn is_in_damaged_segment(ledger: &Ledger, entry: &FileEntry) -> Result<bool, CatalogError> {

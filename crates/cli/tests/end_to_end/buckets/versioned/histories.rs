@@ -90,7 +90,7 @@ async fn faults(reader: &Reader, logs: &[Log], keeps_versions: bool) -> Vec<Stri
     let mut faults = Vec::from_iter((keeps_versions && is_partial).then(|| format!("{:?}", answer.last())));
     for log in logs {
         let is_its_gap = |it: &serde_json::Value| {
-            it["key"].as_str().is_some_and(|key| key.starts_with(&log.name))
+            it["file"].as_str().is_some_and(|key| key.starts_with(&log.name))
                 && (it["state"] != "indexed" || it["warning"].is_string())
         };
         let has_gap = !keeps_versions && is_partial && files.iter().any(is_its_gap);
