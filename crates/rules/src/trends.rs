@@ -1,6 +1,8 @@
 //! What more lines can do to the rows of a query: which columns stay as they are, and whether a row can go.
 
-use spoor_query::{Aggregate, Comparison, Expr, Function, Key, Leaf, Pipeline, Query, RowOperator, Test};
+use spoor_query::{
+    Addition, Aggregate, Comparison, Expr, Function, Input, Key, Leaf, Pipeline, Query, RowOperator, Test,
+};
 
 /// Of a cell, as its row gains lines.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -16,6 +18,8 @@ pub(crate) struct Trends {
     columns: Vec<(String, Trend)>,
     /// The columns that the rows were made by, unless one has since been dropped or written over.
     keys: Option<Vec<String>>,
+    /// If each row is a line, the columns that can change while it stays that line.
+    unsteady: Vec<String>,
     /// No further line can take a row away.
     pub keeps_rows: bool,
 }
@@ -23,12 +27,16 @@ pub(crate) struct Trends {
 impl Trends {
     pub fn of_rule(text: &str) -> Self {
         let Ok(query) = spoor_query::parse(text) else {
-            return Self { columns: Vec::new(), keys: None, keeps_rows: false };
+            return Self { columns: Vec::new(), keys: None, unsteady: Vec::new(), keeps_rows: false };
         };
         let staying =
             |names: &mut dyn Iterator<Item = &str>| names.map(|it| (it.to_owned(), Trend::Stays)).collect();
-        let mut this =
-            Self { columns: Vec::new(), keys: None, keeps_rows: subsearches_only_add(text, &query) };
+        let mut this = Self {
+            columns: Vec::new(),
+            keys: None,
+            unsteady: Vec::new(),
+            keeps_rows: subsearches_only_add(text, &query),
+        };
         match &query.pipeline {
             Pipeline::Lines { fields, .. } | Pipeline::Timeline { fields, .. } => {
                 this.columns = staying(&mut fields.iter().map(|it| it.name()));
@@ -42,12 +50,20 @@ impl Trends {
         }
         this.take_keys();
         query.pipeline.steps().iter().for_each(|step| this.follow(step));
+        // Equal rows are paired one for one, so fewer keys lose nothing while no row can go.
+        if gives_lines(&query.pipeline) && (this.keeps_rows || this.stays(Input::Raw.name())) {
+            let looked_up =
+                query.filter.additions().into_iter().filter(|it| matches!(it, Addition::Lookup(_)));
+            let names = looked_up.flat_map(Addition::names).chain([Input::File.name(), Input::Record.name()]);
+            this.unsteady = names.map(String::from).collect();
+        }
         this
     }
 
     /// What is computed from the keys adds nothing to them, and changes with a list that it looks up.
     pub fn tells_rows_apart(&self, column: &str) -> bool {
         self.keys.as_ref().map_or_else(|| self.stays(column), |keys| has_name(keys, column))
+            && !has_name(&self.unsteady, column)
     }
 
     fn take_keys(&mut self) {
@@ -118,6 +134,11 @@ impl Trends {
     }
 }
 
+fn gives_lines(pipeline: &Pipeline) -> bool {
+    !matches!(pipeline, Pipeline::Aggregate { .. } | Pipeline::FieldSummary { .. })
+        && !pipeline.steps().iter().any(|it| matches!(it, RowOperator::Aggregate(_)))
+}
+
 fn has_name(names: &[String], name: &str) -> bool {
     names.iter().any(|it| it.eq_ignore_ascii_case(name))
 }
@@ -172,6 +193,12 @@ fn a_row_is_kept_only_if_no_further_line_can_undo_it() {
         ("x", "NOT y | limit 5", true, ""),
         ("x", "| fields a, b", true, "a b"),
         ("x", "| sort n | limit 5 | fields a", false, "a"),
+        ("x", "| sort n", true, "n @time @source @raw"),
+        ("x", "| fields user, @file, @record", true, "user"),
+        ("x", "| sort n | limit 1 | fields n, @file", false, "n @file"),
+        ("x", "| lookup people by user output team | fields user, team", true, "user"),
+        ("x", "| count by @file", true, "@file"),
+        ("x", "| fields user, @file | count by @file", true, "@file"),
         ("x", "| top user", false, "user"),
         (by_user, "where count >= 3 m < 1 NOT user=root | sort count", true, "user"),
         (by_user, "where count < 3", false, "user"),

@@ -10,7 +10,7 @@ use spoor_model::{AlertId, ObjectId, TimeRange, Timestamp};
 use spoor_rules::{Schedule, nth_id, row_id};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::batch::{Entry, Found, PeriodAlerts, PeriodAnswer, RuleKey, json_of, sections_of};
+use crate::batch::{Entry, Found, FoundLine, PeriodAlerts, PeriodAnswer, RuleKey, json_of, sections_of};
 use crate::error::Result;
 use crate::stored::Backend;
 
@@ -84,6 +84,14 @@ impl Period<'_> {
         pair_off(&mut rows, &mut earlier, text, |it| Some(it.raw.to_string()));
         pair_off(&mut rows, &mut earlier, |(id, _)| *id, |it| it.id);
         pair_off(&mut rows, &mut earlier, |(_, it)| self.group_of(it), |it| self.group_of_alert(it));
+        // A line may have alerted when only its start was written.
+        for begun in earlier.iter().filter(|it| !it.file.is_empty()) {
+            let start = begun.raw.to_string();
+            let goes_on = |it: &FoundLine| it.record == begun.record && it.raw.starts_with(&start);
+            if let Some(at) = rows.iter().position(|(_, it)| it.line.as_ref().is_some_and(goes_on)) {
+                rows.remove(at);
+            }
+        }
 
         let room = PeriodAnswer::ROWS_MAX.saturating_sub(alerted);
         let has_more = answer.has_more || rows.len() > room;

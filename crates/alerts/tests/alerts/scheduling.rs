@@ -555,3 +555,38 @@ async fn the_alerts_of_an_earlier_schedule_s_periods_leave_room_for_a_late_row()
     let (rows, late) = (node.rows_of("r").await, "400 ann".to_owned());
     assert!(rows.len() == 1_201 && rows.contains(&late), "{}", rows.len());
 }
+
+/// Its answer has these lines of the file `a.log`, with their numbers.
+struct OfLines(Mutex<Vec<(u64, &'static str)>>);
+
+impl PeriodSearcher for OfLines {
+    fn lag(&self, _: &BTreeSet<SourceId>) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, String>> {
+        let (mut answer, time) = (PeriodAnswer::default(), Timestamp::from_seconds(START + 150));
+        for &(record, raw) in self.0.lock().iter().filter(|_| search.time.contains(time)) {
+            let (source, file, raw) = (search.sources[0].clone(), "a.log".into(), raw.into());
+            let line = spoor_alerts::FoundLine { source, file, record, time, time_guessed: false, raw };
+            answer.push(Default::default(), Some(line));
+        }
+        std::future::ready(Ok(answer)).boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_alerted_half_written_does_not_alert_again_when_it_is_finished() {
+    let (cluster, index) = (Cluster::new(15), Arc::new(OfLines(vec![(1, "x one"), (2, "x tw")].into())));
+    let node = cluster.start("a").await;
+    node.alerts.start_scheduling(index.clone());
+    wait_until(&cluster, 101).await;
+    node.add_rules(["id: r\nschedule: 100s\nwindow: 100s\ndelay: 1s\nquery: x".to_owned()]).await;
+    node.land_line(&Lines::default(), 150, "ann").await;
+    wait_until(&cluster, 230).await;
+    *index.0.lock() = vec![(1, "x one"), (3, "x twice"), (2, "x two")];
+    node.land_line(&Lines::default(), 150, "bob").await;
+    seconds(120.0).await;
+    let texts = Vec::from_iter(node.alerts_of("r").await.into_iter().map(|it| it.raw));
+    assert_eq!(texts, ["x one", "x tw", "x twice"]);
+}
