@@ -19,6 +19,8 @@ use crate::yaml::Node;
 const FIELDS_MAX: usize = 8;
 /// A longer value is sought by its beginning.
 const SOUGHT_BYTES_MAX: usize = 256;
+/// More values of one field are tried in bundles, which repeat them in the condition.
+const BRANCHES_MAX: usize = 128;
 
 #[derive(Clone, Debug)]
 pub struct FirstSeen {
@@ -115,13 +117,32 @@ impl FirstSeen {
     pub fn conditions<'a>(&self, sought: impl Iterator<Item = &'a Combination> + Clone) -> Vec<Expr> {
         let on = |with_computed: bool| {
             let is_taken = |it: &&SightedValue| with_computed || !self.computed.contains(&it.field);
-            let all =
-                |it: &Combination| Expr::all(it.values.iter().filter(is_taken).map(SightedValue::condition));
-            let each = Vec::from_iter(sought.clone().map(all));
-            if each.contains(&Expr::TRUE) { Expr::TRUE } else { Expr::any(each) }
+            let taken = |it: &'a Combination| Vec::from_iter(it.values.iter().filter(is_taken));
+            let mut all = Vec::from_iter(sought.clone().map(taken));
+            all.sort_by(|a, b| a.iter().map(|it| it.sought()).cmp(b.iter().map(|it| it.sought())));
+            has_any_of(&all, 0)
         };
         [on(false)].into_iter().chain((!self.computed.is_empty()).then(|| on(true))).collect()
     }
+}
+
+/// A line has one of these sorted rows of values, from the field at `depth` on. An OR of ANDs would try each row on
+/// each line, so this is a tree. An OR of values of one field is a single lookup.
+fn has_any_of(rows: &[Vec<&SightedValue>], depth: usize) -> Expr {
+    let any = |each: Vec<Expr>| if each.contains(&Expr::TRUE) { Expr::TRUE } else { Expr::any(each) };
+    if rows.first().is_some_and(|it| it.len() == depth) {
+        return Expr::TRUE;
+    }
+    let alike = Vec::from_iter(rows.chunk_by(|a, b| a[depth].sought() == b[depth].sought()));
+    let value = |rows: &&[Vec<&SightedValue>]| rows[0][depth].condition();
+    let branch = |rows: &&[Vec<&SightedValue>]| Expr::all([value(rows), has_any_of(rows, depth + 1)]);
+    if alike.len() <= BRANCHES_MAX || rows[0].len() == depth + 1 {
+        return any(alike.iter().map(branch).collect());
+    }
+    let bundle = |some: &[_]| {
+        Expr::all([any(some.iter().map(value).collect()), any(some.iter().map(branch).collect())])
+    };
+    any(alike.chunks(alike.len().isqrt()).map(bundle).collect())
 }
 
 impl Combination {
@@ -149,13 +170,60 @@ impl SightedValue {
         Self { field, shown, sought_bytes, is_whole: sought_bytes == first.len() }
     }
 
+    fn sought(&self) -> (&str, bool) {
+        (&self.shown[..self.sought_bytes], self.is_whole)
+    }
+
     fn condition(&self) -> Expr {
         use spoor_query::Edge::{Open, Value};
-        let test = match &self.shown[..self.sought_bytes] {
+        let test = match self.sought().0 {
             "" => return Expr::TRUE,
             whole if self.is_whole => Test::equal_to(whole),
             start => Test::Pattern(Pattern::literal(Value, start, Open)),
         };
         Expr::field(self.field.as_str().into(), test)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The most tests that a line of these values meets, where those of one field under an OR are one, and whether it passes.
+    fn trial(condition: &Expr, line: &[Expr]) -> (usize, bool) {
+        match condition {
+            Expr::Or(all) if all.iter().all(|it| matches!(it, Expr::Leaf(_))) => {
+                (1, all.iter().any(|it| line.contains(it)))
+            }
+            Expr::Or(all) => {
+                all.iter().map(|it| trial(it, line)).fold((0, false), |a, b| (a.0 + b.0, a.1 || b.1))
+            }
+            Expr::And(all) => all.iter().fold((0, true), |(tests, passes), it| {
+                let (more, own) = if passes { trial(it, line) } else { (0, false) };
+                (tests + more, own)
+            }),
+            leaf => (1, line.contains(leaf)),
+        }
+    }
+
+    #[test]
+    fn a_line_meets_few_tests_however_many_combinations_are_sought() {
+        let fields = vec!["user".to_owned(), "host".to_owned()];
+        let rule = FirstSeen { fields, window: None, additions: String::new(), computed: Vec::new() };
+        let pair = |user: usize, host: usize| {
+            let values =
+                [("user", user), ("host", host)].map(|(it, n)| SightedValue::new(it, &[format!("v{n}")]));
+            Combination { key: Default::default(), values: values.into() }
+        };
+        for users in [1, 100, 400, 2048] {
+            let sought = Vec::from_iter((0..2048).map(|n| pair(n % users, n)));
+            let condition = rule.conditions(sought.iter()).remove(0);
+            for (user, host) in (0..2100).step_by(97).flat_map(|n| [(n % users, n), ((n + 1) % 2048, n)]) {
+                let line = Vec::from_iter(pair(user, host).values.iter().map(SightedValue::condition));
+                let (tests, passes) = trial(&condition, &line);
+                assert!(tests <= 130, "{tests} for {users} users");
+                assert_eq!(passes, host < 2048 && user == host % users);
+            }
+        }
     }
 }
