@@ -76,6 +76,9 @@ pub struct Cursor {
     /// The lines of all pages so far. It follows that in turn, and the cursors of 0.5.0 lack it.
     #[serde(skip)]
     pub given: u64,
+    /// Of the first page. Later ones have no line of a newer one. It comes last, and the cursors of 0.5.0 lack it too.
+    #[serde(skip)]
+    pub newest_source: Option<SourceId>,
 }
 
 /// What later pages need of the first, and could not work out again.
@@ -92,7 +95,8 @@ pub struct Carried {
 impl Cursor {
     pub fn encode(&self, query: &str, key: &[u8; 32]) -> String {
         seal(
-            postcard::to_stdvec(&(self, &self.carried, self.given)).expect("a cursor always encodes"),
+            postcard::to_stdvec(&(self, &self.carried, self.given, self.newest_source))
+                .expect("a cursor always encodes"),
             query,
             key,
         )
@@ -102,7 +106,8 @@ impl Cursor {
         let cursor = unseal(text, query, key).and_then(|bytes| {
             let (cursor, rest) = postcard::take_from_bytes(&bytes).ok()?;
             let (carried, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            Some(Self { carried, given: postcard::from_bytes(rest).unwrap_or_default(), ..cursor })
+            let (given, newest_source) = postcard::from_bytes(rest).unwrap_or_default();
+            Some(Self { carried, given, newest_source, ..cursor })
         });
         cursor.ok_or_else(|| SearchError::Invalid("the cursor does not come from this query".into()))
     }

@@ -112,7 +112,10 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
             let carried = Carried { from: Some(session.question.time().from), gaps };
             let given = session.question.cursor.as_ref().map_or(0, |it| it.given) + session.sent;
             let last = last.filter(|_| session.question.lines_left != Some(session.sent));
-            let cursor = last.map(|last| Cursor { snapshot: selection.snapshot.seq(), last, carried, given });
+            let of_now = || selection.sources.keys().max().copied();
+            let newest_source = session.question.cursor.as_ref().map_or_else(of_now, |it| it.newest_source);
+            let snapshot = selection.snapshot.seq();
+            let cursor = last.map(|last| Cursor { snapshot, last, carried, given, newest_source });
             return Ok(cursor.map(|it| it.encode(&session.question.text, &session.local.config.cursor_key)));
         }
         let most_memory = session.local.config.merge_memory_bytes.min(session.memory() / 2);

@@ -78,11 +78,12 @@ impl Coverage {
             } else if state.dividing_since.is_some() && selection.sources.len() > 1 {
                 coverage.add_gap(id, source.time, DIVIDING);
             }
-            coverage.add_gap(
-                id,
-                selection.snapshot.unbackfilled(&state.source).intersect(source.time),
-                BACKFILL,
-            );
+            // A source that was split off since may be reading its parent's old files.
+            let is_newer = cursor.and_then(|it| it.newest_source).is_some_and(|newest| id > newest);
+            if !is_newer || state.source.settings.split_from.is_some() {
+                let unread = selection.snapshot.unbackfilled(&state.source);
+                coverage.add_gap(id, unread.intersect(source.time), BACKFILL);
+            }
             let unrestored = state.unrestored(selection.snapshot.seq());
             coverage.add_gap(id, unrestored.intersect(selection.time), RESTORING);
         }
