@@ -27,6 +27,27 @@ async fn later_pages_start_where_the_first_did() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_later_page_has_no_gap_for_a_source_that_came_after_the_first() {
+    let user = user().await;
+    let mut page = summary(&user, &["search", "wipe", "--limit=1"]).await;
+    user.write("other/a.log", "2026-03-01T10:00:00Z other\n");
+    user.ok(&["source", "add", "other", user.path("other").to_str().unwrap()]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    for limit in ["--limit=1", "--limit=9"] {
+        page = summary(&user, &["search", "wipe", limit, "--cursor", page["cursor"].as_str().unwrap()]).await;
+    }
+    assert_eq!(page["status"], "complete", "{page}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_sweep_takes_a_name_under_file_for_a_files() {
+    let user = User::new().await;
+    user.land("a.log", "saved my_invoice.zip\n").await;
+    let list = user.write("ecs.json", r#"[{"file":{"name":"invoice.zip"}}]"#);
+    user.ok(&["sweep", &list]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn later_pages_of_a_backtest_start_where_the_first_did() {
     let user = user().await;
     user.add_rules("id: r\nquery: wipe").await;

@@ -206,3 +206,13 @@ async fn known_issue_a_hunt_alerts_once_on_a_line_that_a_trimmed_log_shares_with
     user.add_list("feed.txt", "10.0.0.5\n", &FOR_YEARS).await;
     assert_eq!(user.alerts("list/feed", 1).await.len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a name that was stored as a host's and is now read as a file's is another entry"]
+async fn known_issue_an_entry_that_changes_its_kind_does_not_alert_again() {
+    let user = User::new().await;
+    user.land("a.json", events(&[("ann", "invoice.zip")])).await;
+    user.add_list("feed.txt", "invoice.zip\n", &FOR_YEARS).await;
+    user.add_list("feed.csv", "filename\ninvoice.zip\n", &["--header", "--wait", "--yes"]).await;
+    assert_eq!(user.alerted("list/feed").await, "ann*");
+}

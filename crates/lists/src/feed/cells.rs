@@ -1,7 +1,8 @@
 //! What one cell of a table, or one member of an object, gives.
 
 use spoor_query::shapes::{
-    Role, has_usual_ending, is_file_name, is_lookalike, is_rounded_by_a_sheet, tidy, without_folder,
+    Role, has_usual_ending, heads_kinds, is_file_name, is_lookalike, is_rounded_by_a_sheet, tidy,
+    without_folder,
 };
 use spoor_query::{Indicator, Target, refang};
 
@@ -111,14 +112,13 @@ pub(super) struct Cell<'a> {
 /// Adds the entries of one row. `is_untitled` says that no title tells where its indicators are.
 pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<'a>>, is_untitled: bool) {
     let (first, mut names, mut doubts) = (piece.entries.len(), Vec::new(), Vec::new());
+    let mut is_of_a_file = false;
     for cell in cells.filter(|it| !it.text.is_empty()) {
         let own = piece.entries.len();
+        is_of_a_file |= says_file(&cell);
         let is_whole_key = add_indicators(piece, &cell, is_untitled);
         if cell.usage == Use::FileNames || cell.usage == Use::Chosen && Role::of(cell.title) == Role::File {
-            for entry in &mut piece.entries[own..] {
-                let (text, target) = (entry.text.clone(), entry.target.clone());
-                entry.target = Indicator { text, target, doubt: None }.into_file_name().target;
-            }
+            piece.take_for_file_names(own);
             names.extend(own..piece.entries.len());
         }
         if cell.usage == Use::Unsure
@@ -135,6 +135,9 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
             let at = add_key(piece, own, cell.text);
             piece.untitled_keys.extend(is_untitled.then_some(at));
         }
+    }
+    if is_of_a_file {
+        piece.take_for_file_names(first);
     }
     // A row may repeat its indicator, or the host of its URL.
     let is_repeat = |text| piece.entries[first..].iter().any(|it| it.is_indicator && it.text.contains(text));
@@ -158,6 +161,12 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
             }
         }
     }
+}
+
+/// Whether it gives the kind of its row's indicator as a file's name, as Zeek's `Intel::FILE_NAME` does.
+fn says_file(Cell { title, text, .. }: &Cell<'_>) -> bool {
+    let kind = || text.rsplit("::").next().unwrap_or(text);
+    title.ends_with(['e', 'E']) && heads_kinds(title) && !text.contains('.') && Role::of(kind()) == Role::File
 }
 
 /// Gives its place among the entries, of which those from `own` on are this cell's.

@@ -111,7 +111,7 @@ impl Place {
             COLLECTION_KEYS.contains(&self.title()) && !self.is_element && !LABEL_KEYS.contains(&key);
         let is_list =
             self.is_list && PAYLOAD_KEYS.contains(&key) || COLLECTION_KEYS.contains(&key) || is_of_a_kind;
-        Self { path, role: Role::of(key).max(least), is_list, is_element: false, depth: self.depth + 1 }
+        Self { role: Role::of(&path).max(least), path, is_list, is_element: false, depth: self.depth + 1 }
     }
 
     /// All that lies under a chosen key is its value, and what is under no key is a plain list.
@@ -186,9 +186,7 @@ impl Place {
             match scalar(value.get()) {
                 Some(text) => values.push((key, place, text, value.get().starts_with('"'))),
                 None => {
-                    has_empty_list |= context.is_one_document
-                        && self.depth == 0
-                        && value.get().starts_with('[')
+                    has_empty_list |= value.get().starts_with('[')
                         && (place.is_list || key == "objects")
                         && elements(value.get()).next().is_none();
                     place.read(piece, value.get(), context)
@@ -200,7 +198,7 @@ impl Place {
             values.iter().any(|(_, place, _, is_text)| place.role == Role::Listed && *is_text);
         let has_listed = has_nested_keys || has_own_listed;
         // An answer with nothing new, such as `{"more":false}` or `{"status":"ok","data":[]}`, is no row.
-        let is_envelope = has_empty_list
+        let is_envelope = has_empty_list && context.is_one_document && self.depth == 0
             || values.first().is_some_and(|(_, _, text, is_text)| {
                 !is_text && self.depth == 0 && text.parse::<bool>().is_ok()
             });
@@ -213,7 +211,18 @@ impl Place {
         let is_among_others = self.is_element || self.depth == 0 && !context.is_one_document;
         let is_keyed_by_first =
             lacks_key && (is_among_others || values.iter().any(|(_, _, text, _)| shaped(text).is_some()));
-        let is_untitled = is_keyed_by_first && !values.iter().any(|(_, place, ..)| place.role == Role::File);
+        let mut is_untitled =
+            is_keyed_by_first && !values.iter().any(|(_, place, ..)| place.role == Role::File);
+        // Among others it may be a row, or one of several empty pages. As a key alone it pages nobody.
+        if has_empty_list
+            && std::mem::take(&mut is_untitled)
+            && let Some((key, ..)) = values.first()
+        {
+            piece.warn(format_args!(
+                "has an object that may be an empty page, so its first value is no indicator. If it is one, give --column {}",
+                cut(key, 40)
+            ));
+        }
         let has_network = add_network(piece, &values, context);
         let cells = values.iter().enumerate().map(|(at, (key, place, text, is_text))| {
             let usage = match place.usage(has_listed, context) {

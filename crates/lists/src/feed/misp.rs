@@ -82,6 +82,9 @@ fn read_item(piece: &mut Piece, text: &str, is_in_deleted: bool, context: &Conte
         }
     } else {
         add_value(piece, &item.kind, value);
+        if item.kind == "filename" {
+            piece.take_for_file_names(first);
+        }
     }
     piece.end_object(first, || row_of(text));
 }

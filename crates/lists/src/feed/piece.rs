@@ -95,6 +95,14 @@ pub(crate) struct Piece {
 
 /// Each `first` below is how many entries there were when the statement began.
 impl Piece {
+    /// The entries from `first` on name files, although `invoice.zip` has the shape of a host's name.
+    pub fn take_for_file_names(&mut self, first: usize) {
+        for entry in self.entries[first..].iter_mut().filter(|it| it.target.kind() == "domain") {
+            let (text, target) = (entry.text.clone(), entry.target.clone());
+            entry.target = Indicator { text, target, doubt: None }.into_file_name().target;
+        }
+    }
+
     pub(super) fn add(&mut self, read: Read, is_key: bool) {
         match read {
             Ok(indicator) => {

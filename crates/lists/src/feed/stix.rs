@@ -127,7 +127,11 @@ fn add_observable(piece: &mut Piece, object: &Object) {
         "windows-registry-key" => &object.key,
         _ => &object.value,
     };
+    let first = piece.entries.len();
     hashes.into_iter().chain(name).filter_map(Value::as_str).for_each(|it| piece.add(parse(it), true));
+    if object.kind == "file" {
+        piece.take_for_file_names(first);
+    }
     let observed = object.objects.as_object().into_iter().flat_map(Map::values);
     observed.flat_map(Object::deserialize).for_each(|it| add_observable(piece, &it));
 }

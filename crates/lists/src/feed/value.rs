@@ -48,7 +48,7 @@ impl<'a> Run<'a> {
         // A URL may hold delimiters, and a label may have a space after it.
         let value = if is_labelled(text) { text.split_once([':', '='])?.1.trim() } else { text };
         if !value.contains(char::is_whitespace)
-            && let Some(Ok(read)) = shaped(text)
+            && let Some(Ok(read)) = shaped(text).or_else(|| shaped(value).map(|_| parse(text)))
             && bare(text) == text
         {
             return Some(whole(Ok(read)));

@@ -376,3 +376,33 @@ async fn a_name_under_a_title_of_files_is_no_host() {
     kinds.sort();
     assert_eq!(kinds, [("evil.zip", "domain"), ("invoice.zip", "text")]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_its_feed_says_is_a_files_is_no_host() {
+    for (update, file) in [
+        (watched(), r#"{"Event":{"Attribute":[{"type":"filename","value":"a.zip","to_ids":true}]}}"#),
+        (watched(), r#"{"type":"file","id":"file--1","name":"a.zip"}"#),
+        (watched(), r#"[{"file":{"name":"a.zip"}}]"#),
+        (watched(), r#"[{"indicator":"a.zip","type":"FilePath"}]"#),
+        (watched(), "#fields\tindicator\tindicator_type\na.zip\tIntel::FILE_NAME\n"),
+        (watched(), "filename: a.zip\n"),
+        (table(), "file.name,note\na.zip,x\n"),
+        (table(), "type,value\nfile name,a.zip\n"),
+    ] {
+        let rig = Rig::start(Limits::default()).await;
+        rig.add(&update, file).await.unwrap();
+        let entries = rig.entries_after(Rank::default()).await;
+        let targets = Vec::from_iter(entries.iter().map(|it| &it.listed.target));
+        assert_eq!(targets, [&spoor_query::Target::Word("a.zip".into())], "{file}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_pages_give_no_indicators_however_they_were_saved() {
+    for page in [r#"{"status":"ok","data":[]}"#, r#"{"count":1000,"results":[]}"#] {
+        for file in [format!("{page}\n{page}\n"), format!("[{page}]")] {
+            let (indicators, changes) = read(&watched(), &file).await;
+            assert_eq!((&*indicators, changes.warnings.len()), ("", 1), "{file}");
+        }
+    }
+}

@@ -135,14 +135,26 @@ impl Feed<'_> {
         is_chosen.then_some(Role::Listed)
     }
 
+    /// The last key, with the one above it if only both say that the value names a file.
+    fn title(&self) -> String {
+        match &self.path[..] {
+            [.., above, last]
+                if Role::of(last) != Role::File && Role::of(&format!("{above}.{last}")) == Role::File =>
+            {
+                format!("{above}.{last}")
+            }
+            path => path.last().map_or(REMARKS, |key| key).to_owned(),
+        }
+    }
+
     fn add(&mut self, role: Role, text: &str) {
         if self.added.is_ok()
             && let Some(role) = self.role(role)
         {
-            let column = self.path.last().map_or(REMARKS, |key| key);
+            let column = self.title();
             self.added = self
                 .builder
-                .add_cell(column, role, text.trim())
+                .add_cell(&column, role, text.trim())
                 .and_then(|()| self.builder.add_implied(text));
         }
     }
@@ -239,8 +251,8 @@ impl<'de> Visitor<'de> for Under<'_, '_> {
                     _ => feed.builder.add_title(&key),
                 };
             }
-            let role = Role::of(&key).max(least);
             feed.path.push(key.clone());
+            let role = Role::of(&feed.title()).max(least);
             let value = members.next_value_seed(Under { feed, role })?;
             feed.path.pop();
             let number = feed.number.take().filter(|_| value.is_none());

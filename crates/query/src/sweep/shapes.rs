@@ -9,7 +9,7 @@ pub use super::ranges::{End, is_block, networks};
 pub use super::remarks::{is_only_layout, tidy, without_folder};
 pub use super::spot::SINKS;
 pub use super::stix::{is_conjunction, stix};
-pub use super::titles::{Role, is_field_name};
+pub use super::titles::{Role, heads_kinds, is_field_name};
 pub use super::variants::with_plain_ampersands;
 use crate::text::Network;
 

@@ -39,7 +39,14 @@ pub enum Role {
 
 impl Role {
     pub fn of(title: &str) -> Self {
-        let title = bare_title(title.rsplit('.').next().unwrap_or(title));
+        let mut parts = title.rsplit('.');
+        let title = bare_title(parts.next().unwrap_or(title));
+        // Schemas write `filename` as `file.name`.
+        if parts.next().is_some_and(|it| it.eq_ignore_ascii_case("file"))
+            && is_among(FILE_COLUMNS, &format!("file{title}"))
+        {
+            return Self::File;
+        }
         let forms = [Some(&*title), title.strip_suffix('s'), title.strip_suffix("es")];
         let known = [
             (INDICATOR_COLUMNS, Self::Listed),
@@ -57,7 +64,7 @@ pub(super) fn is_known(title: &str) -> bool {
 }
 
 /// Such as `ioc_type`, whose cells say what kind the entry beside them is.
-pub(super) fn heads_kinds(title: &str) -> bool {
+pub fn heads_kinds(title: &str) -> bool {
     bare_title(title).ends_with("type")
 }
 
