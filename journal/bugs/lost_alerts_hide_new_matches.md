@@ -13,7 +13,6 @@ Giving each rest the whole list would grow with the square of an export's age. R
 
 | Case | Why |
 |---|---|
-| Lost matches that were only counted. Only their own rules are passed over | Their traces would be over 1 GB of ledger a day, or a second object for each batch |
 | What format 4 expired, lost or cut | No trace exists, nor the rule's text of that time |
 
 **Test.** `crates/indexer/tests/indexing/untraced.rs`, and `known_issue_untraced_alerts_hide_new_matches_of_their_rule`.

@@ -4,8 +4,10 @@
 
 **How it showed.** Two failures land, and their source is removed and added again. Another host's log then says the same two things. A threshold of four takes them for a copy, and never alerts. Breaks P40 and "equal text is not a duplicate", as a listed look-alike. Control: the source stays, and the rule alerts.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: not traced.
+**Cause.** Two shared lines were taken as evidence of a copy, whatever the new file's name.
 
-**It stands.** No fix has been tried.
+**Fix.** A file that lands after the source was added is a copy only under the old file's name. The two histories look alike, and this side misses no alert.
 
-**Test.** `known_issue_new_log_after_source_is_added_again_is_not_counted`, which is expected to fail.
+**Test.** `another_hosts_equal_lines_count_after_their_source_is_added_again`. `a_line_that_lands_again_under_another_number_counts_once` had demanded the fault, and now lands its file again under the same name.
+
+**Cost.** A true copy that lands under another name after the source was added again is counted twice, unless the source has `--overwrites merge`. That includes a rotated name, since a match keeps only a hash of its file's key.

@@ -4,8 +4,11 @@
 
 **How it showed.** Each row of a saved Logs Insights result that alerted under 0.4.0 gets a second, historical alert from the upgrade. Promises: P34 and P36 (one alert for each match, also when its file is indexed again). The known issue names only lines that end in CR. Control: the same records as OTLP, which the upgrade also frames anew.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: alerts/src/batch/reframed.rs:8 knows a record that was cut out of a larger one only if it starts with { or <; a row of Logs Insights or Log Analytics starts with [.
+**Cause.** A record was known as a part of an old one only if it began with `{` or `<`.
 
-**It stands.** No fix has been tried.
+**Fix.** Any sign may begin a part. The guess is then checked: an old text that is still a record keeps its match, so `[1] bad login` is not taken for a part of `[1] bad login by root`.
+Comparing byte ranges under the earlier reading would be exact. It was not built, since the ranges do not carry over to a changed encoding or an earlier version of the file.
 
-**Test.** `known_issue_upgrade_records_alerts_of_saved_results_again`, which is expected to fail.
+**Test.** `the_rows_of_saved_results_do_not_alert_again`.
+
+**Cost.** None.

@@ -33,7 +33,7 @@ pub use correlator::{
     Horizon, Limits, Line, LinePlace, Observed, OlderSearch, PageRead, Passage, RecordedWindow, Recording,
     Recovery, ShardedRule, SourceLag, Unstored, Verdict, Window,
 };
-pub use counting::{SomeReadings, Tally};
+pub use counting::{Rereading, SomeReadings, Tally};
 pub use detector::{Detector, Match};
 pub use first_seen::{Burst, Bursts, Candidate, Combination, CombinationKey, FirstSeen};
 pub use id::{alert_id, first_sighting_id, in_generation, line_id, nth_id, row_id};

@@ -22,6 +22,8 @@ enum Version {
 }
 
 const SECOND: u8 = 2;
+/// The second, followed by its [`crate::Rereading`].
+const REREAD: u8 = 3;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct First {
@@ -55,6 +57,11 @@ impl RecordedTally {
         }
     }
 
+    /// See [`Tally::place`]. Earlier releases' tallies do not tell.
+    pub fn place(&self) -> Option<u64> {
+        if let Version::Second(tally) = &self.0 { Some(tally.place()) } else { None }
+    }
+
     /// About what it takes in memory.
     pub fn bytes(&self) -> usize {
         let (group, spelt, readings) = match &self.0 {
@@ -71,6 +78,9 @@ impl Serialize for RecordedTally {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match &self.0 {
             Version::First(rule, first) => (rule, first).serialize(serializer),
+            Version::Second(tally @ Tally { rereading: Some(rereading), .. }) => {
+                ("", REREAD, (tally, rereading)).serialize(serializer)
+            }
             Version::Second(tally) => ("", SECOND, tally).serialize(serializer),
         }
     }
@@ -94,8 +104,12 @@ impl<'de> Visitor<'de> for AnyVersion {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Version, A::Error> {
         let version = match parts.next_element::<String>()? {
             Some(rule) if !rule.is_empty() => parts.next_element()?.map(|first| Version::First(rule, first)),
-            _ if parts.next_element()? == Some(SECOND) => parts.next_element()?.map(Version::Second),
-            _ => None,
+            _ => match parts.next_element()? {
+                Some(SECOND) => parts.next_element()?.map(Version::Second),
+                Some(REREAD) => (parts.next_element()?)
+                    .map(|(tally, rereading)| Version::Second(Tally { rereading: Some(rereading), ..tally })),
+                _ => None,
+            },
         };
         version.ok_or_else(|| A::Error::custom("a tally of no known version"))
     }
@@ -159,6 +173,7 @@ impl<'a> TallyReader<'a> {
             is_time_guessed: input >> 15 == 1,
             generation: u32::from(input >> 10 & 0x1f),
             is_repeat: false,
+            rereading: None,
         };
         let may_be_array = matches!(counting.measure, Measure::Distinct | Measure::Share);
         let may_be_empty = tally.group.iter().any(String::is_empty);

@@ -1,14 +1,16 @@
 //! The matches that a file's lines have had recorded already, in an earlier version or under another name.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, stream};
+use spoor_catalog::AlertPosition;
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
 use spoor_rules::Tally;
 
-use super::reframed::MatchedTexts;
+use super::reframed::{Holder, MatchedTexts};
 use super::salvage::Salvage;
 use super::trace::{MatchedText, Trace, Traces, each_section, unless_damaged};
 use super::{Entry, READ_AHEAD, RuleKey, Section};
@@ -53,6 +55,12 @@ enum Done {
     Counted(RuleKey, u64),
     /// As one of this rule's expired matches, within other bounds.
     Reframed(RuleKey),
+    /// As one of the lines of the text. Its match passes to the first that matches, and the others are new.
+    LineOf,
+    /// Likewise, among the lines that count in this place, as the text did.
+    CountedLineOf(u64),
+    /// As a part of the text, whose match stands for all its parts.
+    PartOf,
 }
 
 /// Where a match was recorded, with the number that its line had then. The newest sorts last.
@@ -95,12 +103,14 @@ pub struct Recorded {
     lengths: HashMap<MatchedText, usize>,
     /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
+    /// Likewise, the places that each was counted in.
+    places: HashSet<(MatchedText, u64)>,
     /// Likewise, those that have expired.
     traced: HashMap<RuleKey, Vec<MatchedText>>,
     /// Some of the matches are damaged or have expired, and have left no trace, not even of their rules.
     pub is_incomplete: bool,
-    /// The rules of those of which that much is known.
-    untraced: BTreeSet<RuleKey>,
+    /// The rules of those of which that much is known, with their batches.
+    untraced: BTreeMap<RuleKey, BTreeSet<AlertPosition>>,
 }
 
 impl Recorded {
@@ -110,7 +120,13 @@ impl Recorded {
 
     /// Whether the rule may have had matches recorded that are not known.
     pub fn may_lack(&self, rule: &str) -> bool {
-        self.is_incomplete || self.untraced.contains(&RuleKey::of(rule))
+        self.is_incomplete || self.untraced.contains_key(&RuleKey::of(rule))
+    }
+
+    /// From the first to the last in which matches of the rule are lost.
+    pub fn lost_batches(&self, rule: &str) -> Option<RangeInclusive<AlertPosition>> {
+        let batches = self.untraced.get(&RuleKey::of(rule))?;
+        Some(*batches.first()?..=*batches.last()?)
     }
 
     pub fn may_lack_any(&self) -> bool {
@@ -153,15 +169,25 @@ impl Recorded {
     /// A match stands for one line: that with its number, or else the last, since a rule meets a log's later lines first.
     pub fn unfounded(&self, mut claims: Vec<(Claim, u64)>, ceded: &Ceded) -> Vec<(Claim, u64)> {
         claims.sort_unstable();
-        let is_met = |text: &MatchedText| {
-            claims.binary_search_by_key(&Claim(*text, Done::Recorded), |(claim, _)| *claim).is_ok()
+        let met = |text: MatchedText| {
+            let whole = Claim(text, Done::Recorded);
+            claims.partition_point(|it| it.0 <= whole) - claims.partition_point(|it| it.0 < whole)
         };
+        let is_met = |text: &MatchedText| met(*text) > 0;
         let all_met = self.traced.iter().filter(|(_, texts)| texts.iter().all(is_met));
         let (all_met, mut unfounded) = (HashSet::from_iter(all_met.map(|(rule, _)| *rule)), Vec::new());
         for equal in claims.chunk_by(|a, b| a.0 == b.0) {
             let claim = equal[0].0;
-            if matches!(claim.1, Done::Reframed(rule) if !all_met.contains(&rule)) {
-                continue;
+            // A text that is still a record keeps its match.
+            let left = (self.count(claim.0) as usize).saturating_sub(met(claim.0));
+            match claim.1 {
+                Done::Reframed(rule) if !all_met.contains(&rule) => continue,
+                Done::PartOf if left > 0 => continue,
+                Done::LineOf | Done::CountedLineOf(_) => {
+                    unfounded.extend(equal.iter().skip(left));
+                    continue;
+                }
+                _ => {}
             }
             let (mut lines, ceded) = (self.lines_of(claim), ceded.0.get(&claim));
             lines.retain(|place| ceded.is_none_or(|it| it.binary_search(place).is_err()));
@@ -180,7 +206,7 @@ impl Recorded {
                 let begun = recorded.filter(|it| self.was_counted_in_part(text, it.number));
                 self.counted_as(text, counter, shape).flatten().chain(begun).copied().collect()
             }
-            Done::Reframed(_) => Vec::new(),
+            Done::Reframed(_) | Done::LineOf | Done::CountedLineOf(_) | Done::PartOf => Vec::new(),
         }
     }
 
@@ -206,9 +232,27 @@ impl Recorded {
         shortest.is_some_and(|it| Some(it) < self.lengths.get(&text))
     }
 
-    /// Whether the rule matched this text, perhaps within other bounds.
+    /// Whether the rule matched this text as it was decoded then, or one of those from which it is now joined.
     pub fn has_reframed(&self, rule: &str, text: &str) -> bool {
-        self.texts.get(rule).is_some_and(|texts| texts.covers(text))
+        self.texts.get(rule).is_some_and(|texts| texts.has_some_of(text))
+    }
+
+    /// If the rule matched a larger text, out of which this may have been cut.
+    pub fn as_cut_out(&self, rule: &str, text: &str) -> Option<Claim> {
+        Some(match self.texts.get(rule)?.holder_of(text)? {
+            Holder::OfLine(holder) => Claim(holder, Done::LineOf),
+            Holder::OfPart(holder) => Claim(holder, Done::PartOf),
+        })
+    }
+
+    /// If the larger text of [`Self::as_cut_out`] was counted as this would be. Joined lines may have had other fields.
+    pub fn as_counted_in(&self, cut_out @ Claim(holder, done): Claim, tally: &Tally) -> Option<Claim> {
+        if done == Done::PartOf {
+            return Some(cut_out);
+        }
+        self.places
+            .contains(&(holder, tally.place()))
+            .then(|| Claim(holder, Done::CountedLineOf(tally.place())))
     }
 
     /// One for each lineage. Files that were indexed together share batches, so each is read once for all.
@@ -267,13 +311,17 @@ impl Recorded {
                 Some(Kept::Traces(traces)) => Some(Salvage { traces, ..Salvage::default() }),
                 None => Salvage::of(backend, ledger, object, &[]).await?,
             };
-            if let Some(Salvage { traces, untraced }) = salvage {
+            if let Some(Salvage { traces, untraced, position }) = salvage {
                 for ((source, file, rule), traces) in &traces.0 {
                     for at in concerned(source, file) {
                         all[at].add_expired(object, *rule, traces, &lineages[at]);
                     }
                 }
-                readers.iter().for_each(|&at| all[at].untraced.extend(&untraced));
+                for &at in &readers {
+                    untraced
+                        .iter()
+                        .for_each(|rule| _ = all[at].untraced.entry(*rule).or_default().insert(position));
+                }
             } else {
                 readers.iter().for_each(|&at| all[at].is_incomplete = true);
             }
@@ -288,9 +336,11 @@ impl Recorded {
         if lineage.lists_lines {
             self.lines.insert(RecordedLine { record: *record, time: *time, text: text.to_string() });
         }
-        self.add_trace(batch, &Trace::of(rule, entry), lineage);
+        let trace = Trace::of(rule, entry);
+        self.add_trace(batch, &trace, lineage);
         if lineage.is_reframed {
-            self.texts.entry(entry.counted.subject(rule).into_owned()).or_default().add(text);
+            self.places.extend(entry.tallies.iter().filter_map(|it| Some((trace.text, it.place()?))));
+            self.texts.entry(entry.counted.subject(rule).into_owned()).or_default().add_as(trace.text, text);
         }
     }
 

@@ -2,25 +2,42 @@
 
 use std::sync::{Arc, OnceLock};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
+use parking_lot::Mutex;
 
-/// Records that were cut out of a larger one are JSON, XML or syslog with a priority.
+use super::MatchedText;
+
+/// Those of JSON, XML and syslog with a priority.
 const OPENERS: [char; 2] = ['{', '<'];
+const LINE_ENDS: [char; 2] = ['\n', '\r'];
 /// Sorting by no more than this keeps a page of equal elements from taking quadratic time.
 const SORTED_BYTES: usize = 1 << 10;
+
+/// Places in texts, sorted by what follows.
+type Starts = Arc<[(Arc<str>, usize)]>;
+
+/// The matched text out of which a record may have been cut.
+pub(super) enum Holder {
+    OfLine(MatchedText),
+    OfPart(MatchedText),
+}
 
 /// The records that one rule has matched.
 #[derive(Debug, Default)]
 pub(crate) struct MatchedTexts {
-    whole: HashSet<Arc<str>>,
+    whole: HashMap<Arc<str>, MatchedText>,
     /// What no change of encoding changes of them.
     in_ascii: HashSet<String>,
     /// Of those that have several.
-    lines: HashSet<Box<str>>,
+    lines: HashMap<Box<str>, MatchedText>,
     /// Those that a larger record could hold, sorted.
     elements: OnceLock<Vec<Arc<str>>>,
-    /// Each place in them where a smaller record could start, sorted by the text from there on.
-    starts: OnceLock<Vec<(Arc<str>, usize)>>,
+    /// Where each sign that has begun a record stands in them.
+    starts: Mutex<HashMap<char, Starts>>,
+}
+
+fn lines_of(text: &str) -> impl Iterator<Item = &str> {
+    text.split(LINE_ENDS).map(str::trim).filter(|line| !line.is_empty())
 }
 
 fn sort_key(text: &str) -> &[u8] {
@@ -34,20 +51,35 @@ fn ascii_part(text: &str) -> Option<String> {
 
 impl MatchedTexts {
     pub fn add(&mut self, text: &str) {
+        self.add_as(MatchedText::of("", text), text);
+    }
+
+    pub(super) fn add_as(&mut self, hash: MatchedText, text: &str) {
         let text = text.trim();
-        self.whole.insert(text.into());
+        self.whole.insert(text.into(), hash);
         self.in_ascii.extend(ascii_part(text));
-        if text.contains('\n') {
-            self.lines.extend(text.lines().map(|line| line.trim().into()));
+        if text.contains(LINE_ENDS) {
+            self.lines.extend(lines_of(text).map(|line| (line.into(), hash)));
         }
     }
 
     /// Whether the record is one of them, was joined from lines or elements of which one is, or was cut out of one.
     pub fn covers(&self, record: &str) -> bool {
+        self.has_some_of(record)
+            || self.lines.contains_key(record.trim())
+            || (record.trim().starts_with(OPENERS) && self.holder_of_part(record.trim()).is_some())
+    }
+
+    /// Only a guess, until it is known that the holder is no longer a record.
+    pub(super) fn holder_of(&self, record: &str) -> Option<Holder> {
+        let of_line = self.lines.get(record.trim()).copied().map(Holder::OfLine);
+        of_line.or_else(|| self.holder_of_part(record.trim()).map(Holder::OfPart))
+    }
+
+    /// Whether the record is one of them, or was joined from lines or elements of which one is.
+    pub(super) fn has_some_of(&self, record: &str) -> bool {
         let record = record.trim();
-        [record].into_iter().chain(record.lines()).any(|line| self.whole.contains(line.trim()))
-            || (record.starts_with(OPENERS) && self.has_part(record))
-            || self.lines.contains(record)
+        [record].into_iter().chain(lines_of(record)).any(|line| self.whole.contains_key(line))
             || ascii_part(record).is_some_and(|it| self.in_ascii.contains(&it))
             || self.has_element_of(record)
     }
@@ -55,7 +87,7 @@ impl MatchedTexts {
     fn has_element_of(&self, record: &str) -> bool {
         let elements = self.elements.get_or_init(|| {
             let is_closed = |text: &&Arc<str>| text.starts_with(OPENERS) && text.ends_with(['}', '>']);
-            let mut elements = Vec::from_iter(self.whole.iter().filter(is_closed).cloned());
+            let mut elements = Vec::from_iter(self.whole.keys().filter(is_closed).cloned());
             elements.sort_unstable();
             elements
         });
@@ -66,20 +98,23 @@ impl MatchedTexts {
         })
     }
 
-    fn has_part(&self, part: &str) -> bool {
-        let starts = self.starts.get_or_init(|| {
-            let places = |text: &Arc<str>| {
-                Vec::from_iter(text.match_indices(OPENERS).map(|(at, _)| (text.clone(), at)))
-            };
-            let mut starts: Vec<_> = self.whole.iter().flat_map(places).collect();
-            starts.sort_unstable_by(|(a, at), (b, bt)| sort_key(&a[*at..]).cmp(sort_key(&b[*bt..])));
-            starts
-        });
+    /// A part starts with a sign, such as a bracket. Text that starts with a word may as well be some words of another.
+    fn holder_of_part(&self, part: &str) -> Option<MatchedText> {
+        let sign = part.chars().next().filter(char::is_ascii_punctuation)?;
+        let starts = self.starts.lock().entry(sign).or_insert_with(|| self.starts_at(sign)).clone();
         let first = starts.partition_point(|(text, at)| sort_key(&text[*at..]) < sort_key(part));
-        let rests = starts[first..].iter().map(|(text, at)| &text[*at..]);
-        rests
-            .take_while(|rest| rest.as_bytes().starts_with(sort_key(part)))
-            .any(|rest| rest.starts_with(part))
+        let mut alike = starts[first..]
+            .iter()
+            .take_while(|(text, at)| text.as_bytes()[*at..].starts_with(sort_key(part)));
+        alike.find(|(text, at)| text[*at..].starts_with(part)).map(|(text, _)| self.whole[text])
+    }
+
+    fn starts_at(&self, sign: char) -> Starts {
+        let places =
+            |text: &Arc<str>| Vec::from_iter(text.match_indices(sign).map(|(at, _)| (text.clone(), at)));
+        let mut starts: Vec<_> = self.whole.keys().flat_map(places).collect();
+        starts.sort_unstable_by(|(a, at), (b, bt)| sort_key(&a[*at..]).cmp(sort_key(&b[*bt..])));
+        starts.into()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{Command, Ledger};
+use spoor_catalog::{AlertPosition, Command, Ledger};
 use spoor_model::{ObjectId, ObjectKind};
 
 use super::trace::{Traces, unless_damaged, write_frames};
@@ -20,6 +20,7 @@ pub(super) struct Salvage {
     pub traces: Traces,
     /// The rules of those that have left none.
     pub untraced: BTreeSet<RuleKey>,
+    pub position: AlertPosition,
 }
 
 impl Salvage {
@@ -33,7 +34,8 @@ impl Salvage {
         let Some(batch) = ledger.alert_batch_of(object).await?.filter(|it| !it.is_expired()) else {
             return Ok(None);
         };
-        let (appendix, mut salvage) = (Appendix::of(&batch)?, Self::default());
+        let (appendix, mut salvage) =
+            (Appendix::of(&batch)?, Self { position: batch.position, ..Self::default() });
         let mut frames = FrameReader::new(bytes, 0);
         for section in sections_of(&batch)?.into_iter().filter(|it| it.within(&mut frames).is_err()) {
             match appendix.remains(backend, section.place.section).await? {

@@ -11,6 +11,7 @@ mod moved;
 mod older_lines;
 mod readings;
 mod removed;
+mod rereading;
 mod rig;
 mod saves;
 mod shards;

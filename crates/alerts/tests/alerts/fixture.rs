@@ -25,7 +25,7 @@ use spoor_net::Services;
 use spoor_net::memory::Network;
 use spoor_query::{Matcher, exact_field};
 use spoor_records::{Parser, loose_file, read_file};
-use spoor_rules::{Detector, RuleSet, SearchedRow};
+use spoor_rules::{Detector, Rereading, RuleSet, SearchedRow};
 use spoor_store::testing::{Faults, FaultyStore};
 use spoor_store::{Store, object_path, put_immutable};
 use tokio::time::Instant;
@@ -83,6 +83,9 @@ pub enum Landing {
     Live,
     Historical,
     Again,
+    NewReading,
+    /// Of matches in any earlier batch.
+    InPlaceOfLost,
 }
 
 pub struct Cluster {
@@ -292,7 +295,7 @@ impl Node {
         let file = FileRef { id: FileId(self.environment.random()), source: source.id, ..file };
         let mut detector =
             Detector::new(&rules.unwrap_or(book.for_snapshot(snapshot).await.unwrap()), source);
-        let mut met = std::collections::HashMap::new();
+        let (mut met, last_batch) = (std::collections::HashMap::new(), snapshot.alert_position());
         let (mut writer, mut parser) = (BatchWriter::in_format(self.catalog.format()), Parser::default());
         let mut time = TimeRange::EMPTY;
         read_file(
@@ -319,6 +322,13 @@ impl Node {
                     detector.detect(&record, |mut matched| {
                         let raw = String::from_utf8_lossy(raw.bytes);
                         let text = MatchedText::of(&matched.rule.id, &raw);
+                        matched.tallies.iter_mut().for_each(|tally| match landing {
+                            Landing::NewReading => tally.set_rereading(Rereading::NewReading),
+                            Landing::InPlaceOfLost => {
+                                tally.set_rereading(Rereading::InPlaceOf(0..=last_batch))
+                            }
+                            _ => {}
+                        });
                         if *met.entry(text).and_modify(|count| *count += 1).or_insert(1) > earlier.count(text)
                         {
                             writer.push(matched, line);

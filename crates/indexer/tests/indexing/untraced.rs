@@ -176,3 +176,17 @@ async fn equal_lines_in_parts_that_all_have_unrelated_names_have_a_match_each() 
         assert_eq!(alerts_after_reindex(cluster, source).await, 2);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_counted_matches_of_an_unchanged_rule_are_recorded_again_once() {
+    let cluster = Cluster::of(1).await;
+    save(&cluster, "id: burst\nwindow: 1d\nquery: 'wipe | count | where count >= 5'").await;
+    let source = cluster.add_source().await.id;
+    cluster.put("a.log", line(0, "wipe") + &line(1, "wipe")).await;
+    cluster.settle().await;
+    lose_alerts(&cluster).await;
+    for _ in 0..2 {
+        assert_eq!(alerts_after_reindex(&cluster, source).await, 0);
+        assert_eq!(cluster.index.list(Some(&"alerts".into())).count().await, 1);
+    }
+}

@@ -12,23 +12,31 @@ use crate::counting::{Counting, key_hash};
 /// They never leave memory. Past so many the older half is forgotten, and a file that late can page their bursts again.
 const MOST_BURSTS: usize = 1 << 16;
 
-/// Findings, each with the hash of its joint group's key, its start, and whether its rule was silenced.
+/// Findings, each with the hash of its [`Side`], its start, and whether its rule was silenced.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bursts(BTreeSet<(u64, Timestamp, Kind, bool)>);
 
-/// Under the default reading, whichever the group is of.
-fn joint_hash(rule: &Counting, key: &[String]) -> u64 {
-    key_hash(&rule.joint_key(rule.values_in(key)))
+/// A name's joint groups under all readings, or all the groups of its spellings.
+#[derive(Clone, Copy)]
+struct Side(u64);
+
+impl Side {
+    /// That of the group, and the other.
+    fn both(rule: &Counting, key: &[String]) -> [Self; 2] {
+        let joint = key_hash(&rule.joint_key(rule.values_in(key)));
+        if rule.is_joint(key) { [joint, !joint] } else { [!joint, joint] }.map(Self)
+    }
 }
 
 impl Bursts {
     pub(super) fn add(&mut self, rule: &Counting, key: &[String], burst: Stretch) {
-        self.0.insert((joint_hash(rule, key), burst.first, burst.kind, burst.is_silent));
+        let [Side(hash), _] = Side::both(rule, key);
+        self.0.insert((hash, burst.first, burst.kind, burst.is_silent));
     }
 
-    /// Only an alert mutes an alert.
+    /// Whether the other kind of group has found the burst. Only an alert mutes an alert.
     pub(super) fn mute(&self, rule: &Counting, key: &[String], burst: Stretch) -> bool {
-        let hash = joint_hash(rule, key);
+        let [_, Side(hash)] = Side::both(rule, key);
         let from = (hash, burst.first.minus(rule.span), Kind::Historical, false);
         let mut near = self.0.range(from..=(hash, burst.first.plus(rule.span), Kind::Live, true));
         near.any(|&(.., kind, is_silent)| kind >= burst.kind && (burst.is_silent || !is_silent))
@@ -45,16 +53,14 @@ impl Bursts {
 
 #[derive(Clone, Debug, Default)]
 pub struct Spellings {
-    /// Those of the joint groups. None while the rule has no such groups.
+    /// Those of the joint groups, and of all groups if there are several readings. None while the rule has no joint groups.
     pub bursts: Option<Bursts>,
     pub has_unstored_bursts: bool,
     /// It has to wait while a large group is scanned, when no match may move.
     pub wants_joining: bool,
     /// The pages whose pieces are yet to be copied to their joint groups.
     pub unjoined: BTreeSet<ObjectId>,
-    /// The findings of joint groups in this round, and those of the others, for which they wait.
+    /// The findings of joint groups in this round, and by reading those of the others, for which they wait.
     pub(super) waiting: Vec<(Vec<String>, Finding)>,
-    pub(super) of_own_groups: Bursts,
-    /// Those again, for each reading apart.
     pub(super) by_reading: BTreeMap<String, Bursts>,
 }

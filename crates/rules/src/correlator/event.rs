@@ -1,6 +1,7 @@
 //! What is kept of one match. Its text stays where it was recorded.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -82,6 +83,8 @@ pub struct Extras {
     exact: Option<Exact>,
     /// Of a finding in more than one.
     sources: Box<[SourceId]>,
+    /// Of a recorded match. See [`crate::Rereading::InPlaceOf`].
+    lost_batches: Option<RangeInclusive<u64>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,8 +113,8 @@ pub struct Event {
     pub kind: Kind,
     pub origin: Origin,
     pub is_time_guessed: bool,
-    /// Only nodes of format 4 read it.
-    pub is_doubted: bool,
+    /// See [`crate::Rereading::NewReading`]. A finding has it from the match that it shows.
+    pub is_newly_read: bool,
     pub progress: Progress,
     /// Temporal rules have been told that the threshold holds at this match.
     pub reported: Option<Kind>,
@@ -148,26 +151,30 @@ mod stored_extras {
         None,
         Exact(Exact),
         InSources(Option<Exact>, Box<[SourceId]>),
+        /// Since format 7.
+        InPlaceOf(Option<Exact>, RangeInclusive<u64>),
     }
 
     pub fn serialize<S: Serializer>(extras: &Option<Box<Extras>>, serializer: S) -> Result<S::Ok, S::Error> {
         let stored = match extras.as_deref() {
             None => Stored::None,
-            Some(Extras { exact, sources }) if sources.is_empty() => {
+            Some(Extras { exact, lost_batches: Some(lost), .. }) => Stored::InPlaceOf(*exact, lost.clone()),
+            Some(Extras { exact, sources, .. }) if sources.is_empty() => {
                 exact.map_or(Stored::None, Stored::Exact)
             }
-            Some(Extras { exact, sources }) => Stored::InSources(*exact, sources.clone()),
+            Some(Extras { exact, sources, .. }) => Stored::InSources(*exact, sources.clone()),
         };
         stored.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Box<Extras>>, D::Error> {
-        let (exact, sources) = match Stored::deserialize(deserializer)? {
+        let (exact, sources, lost_batches) = match Stored::deserialize(deserializer)? {
             Stored::None => return Ok(None),
-            Stored::Exact(exact) => (Some(exact), Box::default()),
-            Stored::InSources(exact, sources) => (exact, sources),
+            Stored::Exact(exact) => (Some(exact), Box::default(), None),
+            Stored::InSources(exact, sources) => (exact, sources, None),
+            Stored::InPlaceOf(exact, lost) => (exact, Box::default(), Some(lost)),
         };
-        Ok(Some(Box::new(Extras { exact, sources })))
+        Ok(Some(Box::new(Extras { exact, sources, lost_batches })))
     }
 }
 
@@ -212,7 +219,7 @@ impl Event {
             kind: Kind::Historical,
             origin: Origin::Recorded,
             is_time_guessed: false,
-            is_doubted: false,
+            is_newly_read: false,
             progress: Progress::Fresh,
             reported: None,
         }
@@ -227,6 +234,15 @@ impl Event {
 
     fn exact(&self) -> Option<Exact> {
         self.extras.as_ref()?.exact
+    }
+
+    pub fn lost_batches(&self) -> Option<&RangeInclusive<u64>> {
+        self.extras.as_ref()?.lost_batches.as_ref()
+    }
+
+    pub fn set_lost_batches(&mut self, batches: Option<RangeInclusive<u64>>) {
+        self.extras.get_or_insert_default().lost_batches = batches;
+        self.extras.take_if(|it| it.exact.is_none() && it.sources.is_empty() && it.lost_batches.is_none());
     }
 
     pub fn set_sources(&mut self, sources: &BTreeSet<SourceId>) {

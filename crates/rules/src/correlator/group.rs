@@ -147,6 +147,7 @@ impl Group {
             return;
         }
         drop_found_again(&mut self.events);
+        self.drop_lost_selves();
         let instant = |it: &Event| (it.time, it.origin != Origin::Marker);
         if rule.measure.is_temporal() {
             self.events.sort_by_key(|it| (instant(it), it.input, it.file, it.record));

@@ -81,7 +81,7 @@ impl Fingerprint {
         let (mut last_arrival, mut sum_of_hashes) = (Timestamp::MIN, 0u64);
         for it in events {
             let line = (it.order(), it.value, it.input, it.line, it.arrived);
-            let state = (it.kind, it.origin, it.progress, it.reported, it.is_doubted, it.replaced);
+            let state = (it.kind, it.origin, it.progress, it.reported, it.is_newly_read, it.replaced);
             let hash = foldhash::quality::FixedState::default().hash_one((line, state));
             (last_arrival, sum_of_hashes) = (last_arrival.max(it.arrived), sum_of_hashes.wrapping_add(hash));
         }

@@ -138,6 +138,7 @@ impl Judge<'_> {
         group.drop_stale(self.session.lines());
         group.drop_packed_twins();
         group.drop_superseded(rule, input_spans);
+        group.age_around_new_readings(rule);
         if self.older.has_searched() {
             group.align_findings(rule, input_spans);
         }

@@ -202,6 +202,7 @@ impl Correlator {
             kind: shown.kind,
             origin: Origin::Finding,
             is_time_guessed: finding.times_guessed,
+            is_newly_read: shown.is_newly_read,
             ..Event::new(finding.last, finding.at)
         };
         if let Some(sources) = sources {

@@ -39,6 +39,7 @@ mod recovery;
 mod recutting;
 mod repeats;
 mod replaced;
+mod rereading;
 mod retention;
 mod searching;
 mod sequence;

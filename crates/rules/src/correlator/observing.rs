@@ -7,7 +7,7 @@ use super::event::{Event, Kind, LinePlace, Progress, file_hash, text_hash};
 use super::pending::Addition;
 use super::state::RuleState;
 use crate::counting::Reading;
-use crate::{RuleSet, Tally};
+use crate::{Rereading, RuleSet, Tally};
 
 /// A recorded match.
 #[derive(Clone, Copy)]
@@ -66,7 +66,12 @@ impl Correlator {
         if let Some(found) = self.rules.get_mut(&tally.rule).and_then(|state| state.older.found.as_mut()) {
             return found.push((tally, event));
         }
-        let Tally { rule, shape, input, group, readings, measured, is_repeat, .. } = tally;
+        let Tally { rule, shape, input, group, readings, measured, is_repeat, rereading, .. } = tally;
+        match rereading.map(|it| *it) {
+            Some(Rereading::NewReading) => event.is_newly_read = true,
+            Some(Rereading::InPlaceOf(batches)) => event.set_lost_batches(Some(batches)),
+            None => {}
+        }
         let Some((shape, counting)) = rules.counting_of(&rule, shape).and(rules.counting(&rule)) else {
             return;
         };

@@ -150,6 +150,8 @@ impl Older {
     }
 
     pub fn note_line(&mut self, event: &Event) {
+        // A large window must look for its twin, as for that of a line that a search found.
+        self.has_tried |= event.lost_batches().is_some();
         match event.origin {
             Origin::Searched => cover(&mut self.course.found_times, event.time),
             Origin::Recorded if overlaps(&self.course.found_times, TimeRange::at(event.time)) => {

@@ -164,7 +164,7 @@ impl Correlator {
             Stretch { first, last: first.plus(counting.span), kind, at, batch, is_silent: was_silenced };
         let is_repeat = state.is_repeat(counting, &key, burst);
         if mutes && !is_repeat {
-            state.note_burst(counting, &key, burst);
+            keys.iter().for_each(|key| state.note_burst(counting, key, burst));
         }
         for key in keys.iter().filter(|_| mutes) {
             state.groups.update(key.clone(), |group| {

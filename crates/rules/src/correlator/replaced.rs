@@ -245,8 +245,11 @@ pub struct Evidence {
 
 /// Keeps the pairs of an old match and a new one whose two files show that they are one log: they share two different
 /// lines, or the new one was there when its source was added and has a line of that time as far into it.
-/// A file that was there under its old name needs no more. One that landed later may be a new log of that name.
+/// A file that was there under its old name needs no more. One that landed later may be a new log of that name, and under
+/// another name it is another log.
 fn keep_evident(events: &[Event], pairs: &mut Vec<[usize; 2]>, likeness: Likeness, evidence: &mut Evidence) {
+    pairs
+        .retain(|&[old, new]| events[new].kind == Kind::Historical || events[new].key() == events[old].key());
     let files = |pair: &[usize; 2]| (likeness, pair.map(|at| events[at].file));
     let Evidence { first_shared, evident } = evidence;
     for pair in &*pairs {

@@ -3,7 +3,8 @@
 //! Two spellings may also be two things, so each keeps its own group. A *joint* group has the matches of them all, and
 //! is judged like any other. Whichever of the two kinds alerts first mutes the other. A spelling's own comes first within
 //! a round, and its window that waits falls due first. A rule has no joint groups until it meets a value that is not in its
-//! plain spelling. Each reading has its own joint groups, but a burst mutes the other kind under all readings.
+//! plain spelling. Each reading has its own joint groups. Under another reading a burst holds back only the alert, since the
+//! rules that read this one must hear of it there too.
 
 use spoor_model::ObjectId;
 
@@ -13,7 +14,7 @@ use super::event::{Event, Progress};
 use super::group::{Group, Stretch};
 use super::state::{Findings, RuleState};
 use crate::RuleSet;
-use crate::counting::Counting;
+use crate::counting::{Counting, Reading};
 
 fn joint_copy(rule: &Counting, key: &[String], group: &Group) -> Option<(Vec<String>, Group)> {
     let mut copy = (!rule.is_joint(key)).then(|| group.clone())?;
@@ -87,23 +88,21 @@ impl RuleState {
         }
     }
 
-    /// Whether a spelling's own group has found what its joint group did before.
+    /// Whether the group has found what the other kind did before.
     pub fn is_repeat(&self, rule: &Counting, key: &[String], burst: Stretch) -> bool {
-        let bursts = self.spellings.bursts.as_ref().filter(|_| !rule.is_joint(key));
-        bursts.is_some_and(|it| it.mute(rule, key, burst))
+        self.spellings.bursts.as_ref().is_some_and(|it| it.mute(rule, key, burst))
     }
 
     /// Lets a finding that is no repeat mute the other kind of group.
     pub fn note_burst(&mut self, rule: &Counting, key: &[String], burst: Stretch) {
         let Some(bursts) = &mut self.spellings.bursts else { return };
-        if rule.is_joint(key) {
+        if rule.is_joint(key) || self.basis.last_reading != Reading::default() {
             bursts.add(rule, key, burst);
             bursts.forget_the_oldest();
             self.spellings.has_unstored_bursts = true;
-            return;
         }
-        for reading in self.basis.last_reading.and_earlier() {
-            self.groups.update(rule.joint_key(&rule.key_under(reading, key)), |group| {
+        if !rule.is_joint(key) {
+            self.groups.update(rule.joint_key(key), |group| {
                 let is_same = |it: &Stretch| {
                     (it.first, it.kind, it.is_silent) == (burst.first, burst.kind, burst.is_silent)
                 };
@@ -131,23 +130,21 @@ impl RuleState {
             finding.is_repeat = self.is_repeat(rule, key, burst);
             if !finding.is_repeat {
                 self.note_burst(rule, key, burst);
-                self.spellings.of_own_groups.add(rule, key, burst);
                 self.spellings.by_reading.entry(reading_of(rule, key)).or_default().add(rule, key, burst);
             }
         }
         if is_last {
-            let of_own_groups = std::mem::take(&mut self.spellings.of_own_groups);
             let by_reading = std::mem::take(&mut self.spellings.by_reading);
             for (key, mut finding) in std::mem::take(&mut self.spellings.waiting) {
                 let burst = Stretch::of(&finding, rule.span, is_silenced);
-                finding.is_repeat = of_own_groups.mute(rule, &key, burst);
+                if by_reading.get(&reading_of(rule, &key)).is_some_and(|it| it.mute(rule, &key, burst)) {
+                    continue;
+                }
+                finding.is_repeat = self.is_repeat(rule, &key, burst);
                 if !finding.is_repeat {
                     self.note_burst(rule, &key, burst);
                 }
-                // A mute holds back only the alert. Under its own reading, the rule's readers must hear of the burst once.
-                if !by_reading.get(&reading_of(rule, &key)).is_some_and(|it| it.mute(rule, &key, burst)) {
-                    found.alerts.push((key, finding));
-                }
+                found.alerts.push((key, finding));
             }
         }
     }

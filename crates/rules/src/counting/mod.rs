@@ -21,8 +21,8 @@ pub use self::reading::SomeReadings;
 pub(crate) use self::reading::{READING, Reading};
 pub(crate) use self::spelling::{ANY_SPELLING, plain_spelling};
 use self::tally::LONGEST_VALUE;
-pub use self::tally::Tally;
 pub(crate) use self::tally::{EMPTY_VALUE, Feed, shorten, value_in_key};
+pub use self::tally::{Rereading, Tally};
 
 pub(crate) const MAX_INPUTS: usize = 1000;
 

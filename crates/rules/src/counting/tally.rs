@@ -1,5 +1,7 @@
 //! What one match adds to one counting rule, and the link between rules that makes it.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 use super::measured::Measured;
@@ -34,12 +36,32 @@ pub struct Tally {
     /// It is of a finding whose burst the joint group of its spellings has been given before.
     #[serde(skip)]
     pub(crate) is_repeat: bool,
+    #[serde(skip)]
+    pub(crate) rereading: Option<Box<Rereading>>,
+}
+
+/// Why a line that had been judged is counted only now. Since format 7.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rereading {
+    /// Another release, or other settings, have read it.
+    NewReading,
+    /// It may have been counted, in a batch among these that is lost.
+    InPlaceOf(RangeInclusive<u64>),
 }
 
 impl Tally {
+    pub fn set_rereading(&mut self, rereading: Rereading) {
+        self.rereading = Some(rereading.into());
+    }
+
     /// The counting rule's ID.
     pub fn rule(&self) -> &str {
         &self.rule
+    }
+
+    /// A hash of the rule, its life and the group that it counts in.
+    pub fn place(&self) -> u64 {
+        super::stable_hash(&(&self.rule, self.shape, self.input, &self.group))
     }
 
     /// See [`crate::RecordedTally::shape`].
@@ -98,6 +120,7 @@ impl Feed {
             is_time_guessed: false,
             generation: 0,
             is_repeat: false,
+            rereading: None,
         })
     }
 }

@@ -739,9 +739,11 @@ async fn a_removed_source_swallows_no_like_lines_of_another() {
 #[tokio::test(start_paused = true)]
 async fn a_line_that_lands_again_under_another_number_counts_once() {
     let mut rig = Rig::new(&count(">= 4")).await;
-    rig.land(&a("ann", 0..3)).await;
+    rig.node.land("auth.json", &a("ann", 0..3)).await;
+    seconds(10.0).await;
     add_the_source_again(&rig, Default::default()).await;
-    rig.land(&(b("bob", 0) + &a("ann", 0..3))).await;
+    rig.node.land("auth.json", &(b("bob", 0) + &a("ann", 0..3))).await;
+    seconds(10.0).await;
     assert_eq!(rig.so_far().await, NONE);
     rig.land(&a("ann", [2])).await;
     assert_eq!(rig.so_far().await, ["ann 4"]);

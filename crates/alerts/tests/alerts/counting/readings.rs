@@ -175,3 +175,25 @@ async fn a_burst_that_another_reading_has_muted_still_reaches_a_correlation() {
     let of_bursts = spoor_alerts::AlertFilter { rule: Some("burst".into()), ..Default::default() };
     assert_eq!(rig.node.list(of_bursts).await.len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_in_two_spellings_after_an_earlier_file_has_alerted_under_another_reading() {
+    let bursts = "id: burst\nwindow: 10s\nquery: 'a=true | count by user | where count >= 2'\n---\n\
+        id: r\ncorrelation: {type: event_count, rules: [burst], group-by: [user], timespan: 10m, generate: true, \
+        condition: {gte: 2}}";
+    let sent = |second, outer, inner| relayed(inner, second, 1).replace("relay", outer);
+    for fault in ["none", "restart", "lost windows"] {
+        let mut rig = Rig::new(bursts).await;
+        for text in [
+            sent(0, "ann", "W") + &sent(1, "ann", "x"),
+            sent(2, "p", "ann") + &sent(3, "q", "ANN"),
+            sent(100, "r", "ann") + &sent(101, "s", "ann"),
+        ] {
+            rig.land(&text).await;
+            rig.suffer(fault).await;
+        }
+        assert_eq!(rig.outcome().await, ["ann 2"], "{fault}");
+        let of_bursts = spoor_alerts::AlertFilter { rule: Some("burst".into()), ..Default::default() };
+        assert_eq!(rig.node.list(of_bursts).await.len(), 2, "{fault}");
+    }
+}

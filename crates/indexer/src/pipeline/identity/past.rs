@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use spoor_alerts::{Claim, Recorded, rule_hash};
 use spoor_catalog::Mark;
 use spoor_model::{FIRST_ASIDE, Seq, TimeRange, Timestamp};
-use spoor_rules::Match;
+use spoor_rules::{Match, Rereading};
 
 use super::earlier_times::EarlierTimes;
 
@@ -39,6 +39,10 @@ pub(crate) struct Past {
     /// How the old bytes were cut, unless they are judged again anyway.
     pub cut: Option<u64>,
     pub review: Review,
+    /// Whether counting may be told why a judged line has a new tally, which format 6 has no room for.
+    pub tells_rereading: bool,
+    /// Another release, or other settings, read the judged lines.
+    pub is_reframed: bool,
     /// For a live review, the hashes of how the old bytes' records were cut, sorted.
     pub old_cuts: Vec<u64>,
     /// This much was there when the source was added.
@@ -121,6 +125,8 @@ impl Past {
                 renewed: _,
                 earlier_times: _,
                 cut: _,
+                tells_rereading: _,
+                is_reframed: _,
                 old_cuts: _,
                 newer_rules: _,
                 recorded: _,
@@ -193,7 +199,7 @@ impl Past {
     /// it gives `note` what it has taken for granted.
     pub fn sift<'a>(
         &self,
-        matched: Match<'a>,
+        mut matched: Match<'a>,
         line: &Line<'_>,
         mut note: impl FnMut(Claim),
     ) -> Option<Match<'a>> {
@@ -207,8 +213,21 @@ impl Past {
         let is_newly_read = line.matched_before.as_ref().is_some_and(|it| !it.contains(&rule_hash(rule)));
         let may_be_new = is_reviewed
             && (is_newly_read || self.has_new_settings || self.changed_rules.binary_search(rule).is_ok());
+        let (is_told, mut rereading) = (is_reviewed && self.tells_rereading, None);
+        if let Some(batches) = self.recorded.lost_batches(rule).filter(|_| is_told && may_have_expired) {
+            rereading = Some(Rereading::InPlaceOf(batches));
+        } else if is_told && self.is_reframed {
+            rereading = Some(Rereading::NewReading);
+        }
         if may_have_expired && !may_be_new {
-            return None;
+            // Counting can tell whether it has had the lost match.
+            if !matches!(rereading, Some(Rereading::InPlaceOf(_))) || matched.tallies.is_empty() {
+                return None;
+            }
+            (matched.alerts, matched.combination) = (false, None);
+        }
+        if let Some(rereading) = rereading {
+            matched.tallies.iter_mut().for_each(|tally| tally.set_rereading(rereading.clone()));
         }
         let text = String::from_utf8_lossy(line.text);
         let mut holds = |claim: Claim| {
@@ -226,10 +245,13 @@ impl Past {
             let alerts = matched.alerts && !is_recorded;
             (!is_recorded || !tallies.is_empty()).then_some(Match { alerts, tallies, ..matched })
         } else if self.recorded.has_reframed(rule, &text)
-            || (line.is_old && self.recorded.as_reframed(rule, &text).is_some_and(holds))
+            || (line.is_old && self.recorded.as_reframed(rule, &text).is_some_and(&mut holds))
         {
             // It is recorded, since later versions know a match only by its new text.
             Some(Match { alerts: false, tallies: Vec::new(), combination: None, ..matched })
+        } else if let Some(claim) = self.recorded.as_cut_out(rule, &text) {
+            matched.tallies.retain(|it| !self.recorded.as_counted_in(claim, it).is_some_and(&mut holds));
+            Some(if holds(claim) { Match { alerts: false, combination: None, ..matched } } else { matched })
         } else {
             Some(matched)
         }

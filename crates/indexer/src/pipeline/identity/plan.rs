@@ -206,6 +206,8 @@ impl Plan {
             notes_cut: self.can_change,
             cut: longest.flatten().and_then(|it| it.cut).filter(|_| review == Review::None),
             review,
+            tells_rereading: reading.version > Reading::OF_FORMAT_6,
+            is_reframed,
             matched: matched.collect::<Option<Vec<_>>>().map(|it| it.concat()),
             generation: self.generation,
             expired: self.expired,
