@@ -4,8 +4,10 @@
 
 **How it showed.** An exception that was made from an alert has expired. It still makes `rule sync` refuse the whole folder once that rule is given a `schedule`, until someone removes it by hand (P142: an exception holds until its end; P143). The control is the same sync for a rule that never had one.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: rules/src/link.rs link_filter refuses a filter of a scheduled rule or correlation, and book/sync.rs:137 drops exceptions only with a removed rule.
+**Cause.** A filter that its rule cannot take refuses the change, and nothing looked at its end.
 
-**It stands.** No fix has been tried.
+**Fix.** A save or a sync removes an exception from an alert that has expired and that its rule can no longer take. One that still holds refuses the change as before.
 
-**Test.** `known_issue_expired_exception_blocks_edit`, which is expected to fail.
+**Test.** `an_expired_exception_goes_once_its_rule_can_take_none`.
+
+**Cost.** None.

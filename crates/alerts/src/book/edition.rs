@@ -184,6 +184,20 @@ impl Edition {
         Self { set: RuleSet::compile(self.loaded.values().flatten().cloned()), ..self }
     }
 
+    /// Also takes out the exceptions that have expired and that their rules can no longer take, and gives their IDs.
+    /// Those that `is_offered` are left to be refused.
+    pub fn compiled_at(self, now: Timestamp, is_offered: impl Fn(&String) -> bool) -> (Self, Vec<String>) {
+        let mut next = self.compiled();
+        let is_spent =
+            |rule: &&Rule| rule.excepted_rule().is_some() && rule.expires().is_some_and(|end| end <= now);
+        let misfits =
+            next.set.refusals().iter().filter_map(|it| next.loaded.get(it.rule.as_ref()?)?.as_ref().ok());
+        let spent = misfits.filter(is_spent).map(|it| it.info().id.clone());
+        let spent = Vec::from_iter(spent.filter(|id| !is_offered(id) && !next.origins.contains_key(id)));
+        spent.iter().for_each(|id| _ = next.take_out(id));
+        (if spent.is_empty() { next } else { next.compiled() }, spent)
+    }
+
     /// Why a saved rule does not run.
     pub fn problem(&self, id: &str) -> Option<&Refusal> {
         let misfit = || self.set.refusals().iter().find(|refusal| refusal.rule.as_deref() == Some(id));
@@ -211,7 +225,7 @@ impl Edition {
             if changed.is_empty() {
                 return (next, outcomes);
             }
-            let next = next.compiled();
+            let (next, _) = next.compiled_at(now, |id| changed.contains_key(id.as_str()));
             let blamed = self.blame(&next, &changed);
             if blamed.is_empty() {
                 return (next, outcomes);

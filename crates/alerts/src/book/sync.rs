@@ -165,7 +165,8 @@ impl Edition {
                 .map_or("was added by hand".to_owned(), |origin| format!("came from {origin}"));
             refuse(id, format!("a saved rule with this ID {whence}; --adopt takes it over"));
         }
-        let next = next.compiled();
+        let (next, spent) = next.compiled_at(now, |id| files.contains_key(id));
+        changes.extend(spent.iter().map(|id| report(id, SaveOutcome::Removed)));
         let is_new = |id: &&String| files.contains_key(id) || self.problem(id).is_none();
         for Refusal { rule, reason } in next.set.refusals() {
             rule.iter().filter(is_new).for_each(|id| refuse(id, reason.clone()));

@@ -215,3 +215,32 @@ async fn a_sync_needs_format_6_and_another_node_reads_its_origins_and_the_texts_
     );
     assert!(other.alerts.rules().text_of_version("one", 2).await.unwrap().unwrap().contains("edited"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_exception_goes_once_its_rule_can_take_none() {
+    let exception = |expires| {
+        format!(
+            "id: exception-1\nexpires: {expires}\nfilter: {{rules: [r], s: {{user: ann}}, condition: not s}}"
+        )
+    };
+    let scheduled = "id: r\nschedule: 5m\nwindow: 5m\nquery: evil";
+    for (expires, goes) in [("2020-01-01", true), ("2090-01-01", false)] {
+        for syncs in [false, true] {
+            let node = Cluster::new(1).start("a").await;
+            let book = node.alerts.rules();
+            node.add_rules(["id: r\nquery: evil".into(), exception(expires)]).await;
+            let files = vec![RuleFile { name: "r.yml".into(), text: scheduled.into() }];
+            if syncs {
+                let folder = Arc::new(Folder { origin: "git".into(), files, adopt: true });
+                let plan = book.sync(folder.clone(), None).await.unwrap();
+                assert_eq!(plan.changes.iter().any(|it| it.outcome == SaveOutcome::Removed), goes);
+                book.sync(folder, Some(plan.id)).await.unwrap();
+            } else {
+                book.add(files).await.unwrap();
+            }
+            let saved = book.as_written(&node.catalog.confirmed().await.unwrap()).await.unwrap();
+            assert_eq!(saved.get("r").unwrap().schedule().is_some(), goes, "{expires} {syncs}");
+            assert_eq!(book.list().await.unwrap().len(), if goes { 1 } else { 2 });
+        }
+    }
+}
