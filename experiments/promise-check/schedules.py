@@ -33,6 +33,7 @@ DELAY = 1
 SILENCE = 6
 # A quiet bucket is polled every 45 s, and a killed node's duties take some seconds to move.
 PATIENCE = 180
+CLOCK_ERRORS = ("+0", "+5m", "-5m", "+1h", "-1h", "+2d", "-2d")
 
 
 def tally(lines: list[Json], _: int) -> list[Json]:
@@ -60,11 +61,13 @@ class Rule:
     sources: tuple[str, ...]
     query: str
     oracle: Oracle
+    key: str = "host"  # what a row is known by
+    can_be_undone: bool = False
 
 
 RULES = {
     # Its one row a period shows every verdict, also those that find nothing.
-    "pulse": Rule(1, 3, SOURCES[:2], "host=* | count", lambda lines, _: [{"count": len(lines)}]),
+    "pulse": Rule(1, 3, SOURCES[:2], "host=* | count", lambda lines, _: [{"count": len(lines)}], key=""),
     "tally": Rule(2, 2, SOURCES, "host=* | stats count as lines, sum(n) as total by host", tally),
     "silent": Rule(
         3,
@@ -72,9 +75,15 @@ RULES = {
         SOURCES,
         f"host=* | stats max(@time) as last by host | where last < now-{SILENCE}s | fields host",
         silent,
+        can_be_undone=True,
     ),
     "lines": Rule(
-        5, 10, SOURCES[:1], "kind=malware", lambda lines, _: [it for it in lines if it["kind"] == "malware"]
+        5,
+        10,
+        SOURCES[:1],
+        "kind=malware",
+        lambda lines, _: [it for it in lines if it["kind"] == "malware"],
+        key="n",
     ),
     "suspects": Rule(
         4, 8, SOURCES, "kind=login host in (search kind=malware | fields host) | count by host", suspects
@@ -122,8 +131,9 @@ def request(method: str, url: str, body: bytes | None = None, timeout: float = 1
 class Cluster:
     """The store, the webhook and three nodes take five ports, from `port`."""
 
-    def __init__(self, programs: Path, folder: Path, port: int) -> None:
-        self.programs, self.folder = programs, folder
+    def __init__(self, programs: Path, folder: Path, port: int, faketime: Path | None = None) -> None:
+        self.programs, self.folder, self.faketime = programs, folder, faketime
+        self.chance = random.Random(folder.name)
         self.store, self.hook, *self.nodes = (f"127.0.0.1:{port + n}" for n in range(5))
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
 
@@ -145,6 +155,9 @@ class Cluster:
             "SPOOR_LOG": "warn,spoor=info",
             "TMPDIR": str(disk),
         }
+        if self.faketime and address != self.store:
+            environment |= {"LD_PRELOAD": str(self.faketime), "FAKETIME": self.chance.choice(CLOCK_ERRORS)}
+            environment |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
         with open(self.folder / f"{disk.name}.log", "ab") as log:
             command += ["--listen", address]
             self.processes[address] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
@@ -214,12 +227,14 @@ class Recorder:
         """Some files are late. Some of `flaky` are unreadable at first, and count as landed from then."""
         chance = random.Random(f"{self.seed} {source}")
         for number in itertools.takewhile(lambda _: not self.over.wait(chance.uniform(0.2, 1)), range(10**6)):
-            lines = self.lines(chance, source, chance.uniform(3, 8) if chance.random() < 0.05 else 0.5)
+            lines = self.lines(chance, source, chance.uniform(3, 20) if chance.random() < 0.05 else 0.5)
             url = [f"http://{self.cluster.store}/logs/{source}/{number:06}.json.gz"]
             text = gzip.compress("".join(f"{json.dumps(line)}\n" for line in lines).encode())
             is_broken = source == "flaky" and chance.random() < 0.03
             self.cluster.insist("PUT", url, b"\x1f\x8b\x08 not yet sound" if is_broken else text)
-            self.record.files.append({"source": source, "landed": time.time(), "lines": lines})
+            self.record.files.append(
+                {"source": source, "landed": time.time(), "lines": lines, "broken": is_broken}
+            )
             if is_broken:
                 self.record.faults.append({"at": time.time(), "fault": "broken file"})
                 self.over.wait(chance.uniform(8, 15))
@@ -308,6 +323,7 @@ class Recorder:
             return not any(unfinished(record))
 
         wait_for(is_judged)
+        wait_for(lambda: is_judged() and not any(missing_rows(record)))
         wait_for(lambda: not undelivered(record))
 
     def run(self, duration: float) -> Record:
@@ -351,12 +367,16 @@ def undelivered(record: Record) -> set[str]:
 
 
 def verdicts(rule: Rule, end: int, files: list[Json]) -> Iterator[list[str]]:
-    """The right answers. A file that landed in time must be seen, and a later one whole or not at all."""
+    """The answers that a search may get, of which the last is over all files.
+
+    A file that landed in time must be seen, and a later one whole or not at all. So may one that was unreadable at first,
+    unless missing lines could undo a row.
+    """
     sure, late = [], []
     for file in files:
         lines = [line for line in file["lines"] if end - rule.window < seconds(line["time"]) < end]
         if lines and file["source"] in rule.sources:
-            if file["landed"] <= end + DELAY:
+            if file["landed"] <= end + DELAY and (rule.can_be_undone or not file["broken"]):
                 sure += lines
             else:
                 late.append(lines)
@@ -365,20 +385,34 @@ def verdicts(rule: Rule, end: int, files: list[Json]) -> Iterator[list[str]]:
             yield canonical(rule.oracle([*sure, *itertools.chain(*seen)], end))
 
 
-def judge_periods(name: str, rule: Rule, record: Record) -> Iterator[str]:
-    found = defaultdict(list)
+def rows_by_period(name: str, record: Record) -> dict[int, list[Json]]:
+    """With each period that is owed. The first is the one under way at the save, by a clock that is read to the second."""
+    ends = range(math.ceil(record.saved[1]) + 1, int(record.through) + 1)
+    found: dict[int, list[Json]] = {end: [] for end in ends if end % RULES[name].every == 0}
     for alert in record.alerts:
         if alert["rule"] == name:
-            found[seconds(alert["period"]["to"])].append(json.loads(alert["raw"]))
-    # The first period is the one under way at the save, by a clock that is read to the second.
-    first, last = math.ceil(record.saved[1]) + 1, int(record.through)
-    ends = {end for end in range(first, last + 1) if end % rule.every == 0}
-    for end in sorted(ends | found.keys()):
-        rows = canonical(found[end])
+            found.setdefault(int(seconds(alert["period"]["to"])), []).append(json.loads(alert["raw"]))
+    return dict(sorted(found.items()))
+
+
+def missing_rows(record: Record) -> Iterator[str]:
+    """Each line or group that a period has in the end must have alerted, however late its file was."""
+    for name, rule in RULES.items():
+        for end, rows in rows_by_period(name, record).items():
+            *_, last = verdicts(rule, end, record.files)
+            missed = {json.loads(row).get(rule.key) for row in last} - {row.get(rule.key) for row in rows}
+            if missed and end <= record.through:
+                yield f"P190, P191: {name} at {end} has no alert for {rule.key} {sorted(missed)}"
+
+
+def judge_periods(name: str, rule: Rule, record: Record) -> Iterator[str]:
+    for end, rows in rows_by_period(name, record).items():
         if end % rule.every or end < record.saved[0] - 1:
             yield f"P190: {name} has no period that ends at {end}"
-        elif rows not in verdicts(rule, int(end), record.files):
-            yield f"P190, P191: {name} at {end} gave {rows}, not {next(verdicts(rule, int(end), record.files))}"
+        if wrong := set(canonical(rows)).difference(*verdicts(rule, end, record.files)):
+            yield f"P190, P191: {name} at {end} gave {sorted(wrong)}, which no answer has"
+        if twice := [key for key, count in Counter(row.get(rule.key) for row in rows).items() if count > 1]:
+            yield f"P190: {name} at {end} alerted twice for {rule.key} {twice}"
 
 
 def judge_sightings(name: str, sources: tuple[str, ...], record: Record) -> Iterator[str]:
@@ -396,6 +430,7 @@ def judge_sightings(name: str, sources: tuple[str, ...], record: Record) -> Iter
 
 def judge(record: Record) -> Iterator[str]:
     yield from unfinished(record)
+    yield from missing_rows(record)
     for name, sources in SIGHTINGS.items():
         yield from judge_sightings(name, sources, record)
     for name, rule in RULES.items():
@@ -435,6 +470,9 @@ def spoiled(record: Record) -> Iterator[tuple[str, Record]]:
     row = json.dumps({"host": file["lines"][0]["host"]})
     silence = {"id": "new", "rule": "silent", "period": period, "raw": row}
     yield "a false silence", changed(alerts=[*record.alerts, silence])
+    late = {json.dumps(line) for file in record.files if not is_fresh(file) for line in file["lines"]}
+    on_time = [alert for alert in record.alerts if alert["rule"] != "lines" or alert["raw"] not in late]
+    yield "late lines without alerts", changed(alerts=on_time)
     sighting = next(alert for alert in record.alerts if alert["rule"] == "new-user")
     yield "a missed user", changed(alerts=[alert for alert in record.alerts if alert is not sighting])
     yield "a user who is new twice", changed(alerts=[*record.alerts, sighting | {"id": "new"}])
@@ -453,6 +491,7 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True, help="folder for the record and the logs")
     parser.add_argument("--programs", type=Path, help="has spoor and spoor-lab; without it, judge again")
     parser.add_argument("--port", type=int, default=11_000, help="the first of five free ports")
+    parser.add_argument("--faketime", type=Path, help="libfaketimeMT.so.1, to give nodes wrong clocks")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=120, help="how long files land and nodes fail")
     args = parser.parse_args()
@@ -460,7 +499,7 @@ def main() -> int:
     path = args.out / "record.json"
     if args.programs:
         args.out.mkdir(parents=True)
-        cluster = Cluster(args.programs.resolve(), args.out.resolve(), args.port)
+        cluster = Cluster(args.programs.resolve(), args.out.resolve(), args.port, args.faketime)
         try:
             record = Recorder(cluster, args.seed).run(args.seconds)
         finally:

@@ -17,8 +17,6 @@ from pathlib import Path
 import schedules
 from schedules import RULES, SIGHTINGS, Json, seconds
 
-# What a row of each scheduled rule is known by. `pulse` has just one.
-KEYS = {"pulse": "", "tally": "host", "silent": "host", "lines": "n", "suspects": "host"}
 # Each step gives a node a release. A restart hands the lead to another node, so each release leads the other.
 STEPS = [
     (0, "new"),
@@ -163,7 +161,7 @@ def judge_periods(name: str, record: Record) -> Iterator[str]:
     rule, found = RULES[name], defaultdict(list)
 
     def key(row: Json) -> object:
-        return row.get(KEYS[name])
+        return row.get(rule.key)
 
     for alert in record.alerts:
         if alert["rule"] == name:
