@@ -4,8 +4,10 @@
 
 **How it showed.** A new entry of a watched list has 20,000 old lines in a log that is still being written. That log's next commit comes before the hunt has marked the entry as a flood, and records an alert for each of them, where the manual promises one for them all (lists.md, "Watching"; P164). The control is an entry with as many lines in a log that stands still.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/pipeline/index/watching.rs:120 settles every old line of a growing log unless the entry is already marked, and the hunt marks it 3 s or more later.
+**Cause.** A file's commit settles all its old lines, unless the hunt has marked the entry, which takes 3 s or more.
 
-**It stands.** No fix has been tried.
+**Fix.** A job that would raise over 1,000 alerts on old lines for one entry marks it itself, and starts again. Merely leaving those lines out would lose them if the hunt then counted fewer.
 
-**Test.** `known_issue_flood_in_growing_log_alerts_line_by_line`, which is expected to fail.
+**Test.** `a_log_that_grows_before_the_hunt_leaves_its_flood_to_that`.
+
+**Cost.** That job is done twice. Growing logs that each have fewer lines, and are in different jobs, still alert on them one by one, and the flood's alert counts those as `alerted`.

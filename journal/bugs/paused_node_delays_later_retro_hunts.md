@@ -4,8 +4,11 @@
 
 **How it showed.** One of two nodes is paused for 40 s while it indexes a file, and a watched list gains an entry meanwhile. Once it is back and all is well, every later entry of any list waits twice that pause before its old lines are hunted, with no upper bound and no reason shown (P63, P166). Control: without the pause, the same entry's old line alerts in seconds.
 
-**Cause**, as far as it was traced by reading the code of 0.5.0: indexer/src/pipeline/job/mod.rs:706 asks for twice the wall time of any refused job, also one that was only paused or whose file another node has indexed; alerts/src/list_fence.rs:33 has no cap, takes off only a quarter for each hunt, and sleeps in the one duty of all lists.
+**Cause.** A job that the fence refuses asks for twice its wall time, and every later hunt slept that long, whether or not any job was under way.
 
-**It stands.** No fix has been tried.
+**Fix.** Past its first 3 s the fence waits only while a file that was known when it began is still pending, or a source is being indexed again.
+Waiting only for the refused files was rejected: under a busy feed every large file would be read twice. The lag was rejected too, since a quiet bucket's is up to 45 s.
 
-**Test.** `known_issue_paused_node_delays_later_retro_hunts`, which is expected to fail.
+**Test.** `a_hunt_waits_as_long_as_a_job_has_asked_only_while_files_are_being_indexed`.
+
+**Cost.** None. Beside a backfill or a stuck file, the wait after a pause still shrinks by only a quarter for each hunt.

@@ -47,7 +47,7 @@ use spoor_store::Store;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
-pub use self::stored::StoreClock;
+pub use self::stored::{MayBeIndexing, StoreClock};
 pub use crate::batch::{
     Batch, BatchWriter, Ceded, Claim, Flood, FormerNames, FoundLine, LineText, Lineage, Listing, MatchedLine,
     MatchedText, Numbering, Part, PeriodAnswer, Recorded, log_of, rule_hash,
@@ -69,13 +69,13 @@ use crate::error::Result;
 pub use crate::error::{AlertsError, Failure};
 pub use crate::first_seen::{Found, HistoryGap, HistorySearch, HistorySearcher, RuleHistory, Seen};
 pub use crate::history::History;
-pub use crate::hunting::HuntLimits;
 use crate::hunting::Hunter;
+pub use crate::hunting::{HuntLimits, OldMatches};
 pub use crate::line_search::{LineSearch, Searched};
 pub use crate::listing::{AlertFilter, ListedAlert};
 pub use crate::noise::Noise;
 pub use crate::schedules::ScheduleStatus;
-pub use crate::scheduling::{PeriodSearch, PeriodSearcher, SearchedSources};
+pub use crate::scheduling::{PeriodFailure, PeriodSearch, PeriodSearcher, SearchedSources};
 pub use crate::sighted::FirstSeenStatus;
 use crate::stored::Backend;
 pub use crate::triage::{Reason, Status, TriageChange, TriageEvent};
@@ -108,6 +108,8 @@ pub struct Config {
     pub counting_group_bytes: usize,
     /// A verdict that more matches could undo waits for the files that had landed.
     pub indexing_lag: IndexingLag,
+    /// A list's hunt waits for the jobs that are under way.
+    pub may_be_indexing: MayBeIndexing,
     /// And has the lines searched for that were indexed before its rule was saved.
     pub search: LineSearch,
 }
@@ -129,6 +131,7 @@ impl Default for Config {
             counting_page_bytes: 32 << 20,
             counting_group_bytes: 512 << 20,
             indexing_lag: std::sync::Arc::new(|_| [Some(Duration::ZERO); 2]),
+            may_be_indexing: std::sync::Arc::new(|_| true),
             search: line_search::no_search(),
         }
     }
@@ -163,6 +166,7 @@ impl Alerts {
         let mut backend = Backend::new(catalog, store, environment);
         backend.cluster_key = config.cluster_key.clone();
         backend.store_clock = config.store_clock.clone();
+        backend.may_be_indexing = config.may_be_indexing.clone();
         let rules = RuleBook::over(backend.clone(), counting::slowest, config.indexing_lag.clone());
         let (stopwatch, aborting) = (stopwatch::Stopwatch::start(), CancellationToken::new());
         let timekeeping = stopwatch.clone().keep_going(backend.clone(), rules.clone());
@@ -312,7 +316,7 @@ impl Alerts {
             alerts_recorded: ledger.snapshot().alert_count(),
             triage_version: triage::version_in(ledger.snapshot()),
             destinations: destination::statuses(&self.backend, &ledger).await?,
-            counting: counting::status(&ledger, self.backend.environment.now()).await?,
+            counting: counting::status(&ledger, self.backend.shared_time()).await?,
         })
     }
 

@@ -2,6 +2,7 @@
 //!
 //! A job that is under way would be refused and have to start again, so the fence waits a little. No wait is needed for
 //! safety. A job that is refused all the same asks for a longer one, so a busy feed cannot keep a large file out for ever.
+//! It may only have been paused, so the longer wait lasts only while some file is still to be indexed.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use crate::error::Result;
 use crate::stored::{Backend, decode, encode};
 
 const WAIT: &str = "list-fence-wait";
+const PAUSE: Duration = Duration::from_secs(1);
 
 fn wait_in(snapshot: &Snapshot) -> Result<Duration> {
     let asked = snapshot.register(WAIT).map(|register| decode(&register.value)).transpose()?;
@@ -31,8 +33,11 @@ pub(super) async fn raise(backend: &Backend, version: Seq, least_wait: Duration)
             return Ok(());
         }
         let wait = wait_in(&snapshot)?.max(least_wait);
-        if waited < wait {
-            tokio::time::sleep(wait - std::mem::replace(&mut waited, wait)).await;
+        let is_reindexing = || snapshot.sources().any(|it| !it.reindexing.is_done());
+        if waited < least_wait || (waited < wait && ((backend.may_be_indexing)(waited) || is_reindexing())) {
+            let pause = least_wait.saturating_sub(waited).max(PAUSE).min(wait - waited);
+            tokio::time::sleep(pause).await;
+            waited += pause;
             continue;
         }
         let mut registers = vec![set(&snapshot, Snapshot::LIST_FENCE, version.to_le_bytes().into())];

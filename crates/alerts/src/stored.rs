@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -83,6 +84,7 @@ pub(crate) struct Backend {
     pub environment: Environment,
     pub cluster_key: ClusterKey,
     pub store_clock: StoreClock,
+    pub may_be_indexing: MayBeIndexing,
     pub rooms: Arc<Rooms>,
     reader: Reader,
     patience: Patience,
@@ -111,6 +113,9 @@ impl Rooms {
 /// The time by the store of the index, if that has told it. It makes no request.
 pub type StoreClock = Arc<dyn Fn() -> Option<Timestamp> + Send + Sync>;
 
+/// Whether a file that was known so long ago may still be being indexed.
+pub type MayBeIndexing = Arc<dyn Fn(Duration) -> bool + Send + Sync>;
+
 impl Backend {
     /// For an object that the catalog does not name, and nothing deletes.
     pub async fn write_for_good(&self, key: &str, bytes: Vec<u8>) -> Result<()> {
@@ -138,6 +143,7 @@ impl Backend {
             environment,
             cluster_key: ClusterKey::default(),
             store_clock: Arc::new(|| None),
+            may_be_indexing: Arc::new(|_| true),
             reader: Reader::new(store, Arc::default(), Arc::default()),
             patience: Patience::ForEachRead,
         }

@@ -13,7 +13,6 @@ const WITH_TESTS_ELSEWHERE: &[&str] = &[
     "feed_given_again_after_upgrade_alerts_twice",
     "small_files_are_over_scan_limit",
     "growing_object_leaves_false_gap",
-    "hunt_alerts_twice_on_trimmed_copy",
     "versions_read_late_double_moved_object",
     "restore_changes_ids_of_undated_scheduled_alerts",
 ];
@@ -57,16 +56,7 @@ macro_rules! expected_to_fail {
 }
 
 expected_to_fail! {
-    known_issue_reindex_passes_over_lost_counted_matches,
-    known_issue_new_log_after_source_is_added_again_is_not_counted,
     known_issue_mixed_releases_give_counts_of_neither,
-    known_issue_upgrade_alerts_again_on_lines_joined_at_cr,
-    known_issue_upgrade_pages_for_a_burst_of_long_ago,
-    known_issue_flood_in_growing_log_never_ends_hunt,
-    known_issue_paused_node_delays_later_retro_hunts,
     known_issue_next_log_with_equal_lines_loses_them,
     known_issue_undated_log_that_repeats_itself_never_alerts_again,
-    known_issue_expired_exception_blocks_edit,
-    known_issue_flood_in_growing_log_alerts_line_by_line,
-    known_issue_upgrade_records_alerts_of_saved_results_again,
 }

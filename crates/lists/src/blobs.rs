@@ -51,18 +51,27 @@ pub(crate) async fn give_back_memory() {
 pub(crate) struct Blobs {
     pub catalog: Catalog,
     pub environment: Environment,
+    /// The earliest that it can be now by the store's clock, if that is known.
+    pub store_clock: Arc<dyn Fn() -> Option<Timestamp> + Send + Sync>,
     pub reader: Reader,
     /// A large table is sorted in memory, so one is written at a time.
     pub table_writers: Arc<Semaphore>,
 }
 
 impl Blobs {
-    /// A machine whose clock is set to next year must neither empty a list nor date its entries then.
+    /// A machine whose clock is set to next year must not empty a list.
     pub async fn now(&self) -> Result<Timestamp> {
         Ok(self
             .environment
             .now()
             .min(store_time(self.reader.store()).await.map_err(ListsError::unavailable)?))
+    }
+
+    /// For an update. Nor may one whose clock is behind date entries so that they have expired when they are added.
+    pub async fn date(&self) -> Result<Timestamp> {
+        let (own, of_store) = (self.environment.now(), (self.store_clock)());
+        let latest = store_time(self.reader.store()).await.map_err(ListsError::unavailable)?;
+        Ok(of_store.map_or(own, |it| it.max(own)).min(latest))
     }
 
     pub fn new_id(&self) -> ObjectId {

@@ -87,12 +87,21 @@ impl Lists {
             blobs: Blobs {
                 catalog,
                 environment,
+                store_clock: Arc::new(|| None),
                 reader: store.into(),
                 table_writers: Semaphore::new(1).into(),
             },
             limits: Limits::default(),
             shared,
         }
+    }
+
+    pub fn with_store_clock(
+        mut self,
+        clock: Arc<dyn Fn() -> Option<spoor_model::Timestamp> + Send + Sync>,
+    ) -> Self {
+        self.blobs.store_clock = clock;
+        self
     }
 
     pub fn with_limits(self, limits: Limits) -> Self {

@@ -183,6 +183,17 @@ impl List {
         source.names().any(|name| self.reads_name(name))
     }
 
+    /// For a hunt that is complete only because the operator has chosen to skip an upgrade's last pass.
+    pub fn hunt_warning(&self, snapshot: &Snapshot) -> Option<String> {
+        let mut read = snapshot.sources().filter(|it| self.reads(&it.source));
+        let state = read.find(|it| it.source.settings.skip_last_pass && it.passed_over().is_some())?;
+        Some(format!(
+            "The hunt of {} may have missed a few rare forms, since {} has skipped an upgrade's last pass. See \
+             docs/upgrading.md.",
+            self.name, state.source.name
+        ))
+    }
+
     pub fn reads_name(&self, source: &str) -> bool {
         let sources = &self.settings.sources;
         !source.starts_with('_') && (sources.is_empty() || sources.iter().any(|it| covers(it, source)))

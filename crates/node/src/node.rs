@@ -137,6 +137,7 @@ impl RunningNode {
             store_clock: Arc::new(move || Some(store_time()?.from)),
             counting_bytes: (config.cores * COUNTING_BYTES_PER_CORE).clamp(512 << 20, 2 << 30),
             indexing_lag: indexing_lag(started_indexer.clone()),
+            may_be_indexing: may_be_indexing(started_indexer.clone()),
             search: line_search(catalog.clone(), started_node.clone()),
             ..Default::default()
         };
@@ -342,4 +343,11 @@ fn indexing_lag(indexer: Arc<OnceLock<Indexer>>) -> spoor_alerts::IndexingLag {
 fn feed_limits() -> spoor_search::QueueLimits {
     let slots = descriptors() / 4;
     spoor_search::QueueLimits { slots, slots_per_principal: slots - slots / 4, waiting_per_principal: slots }
+}
+
+fn may_be_indexing(indexer: Arc<OnceLock<Indexer>>) -> spoor_alerts::MayBeIndexing {
+    Arc::new(move |age| {
+        let sources = indexer.get().map(Indexer::sources).unwrap_or_default();
+        sources.iter().any(|it| it.oldest_pending_seconds >= Some(age.as_secs_f64()))
+    })
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use spoor_alerts::{FoundLine, PeriodAnswer, PeriodSearch, PeriodSearcher};
+use spoor_alerts::{FoundLine, PeriodAnswer, PeriodFailure, PeriodSearch, PeriodSearcher};
 use spoor_indexer::Indexer;
 use spoor_model::{GapKind, SourceId};
+use spoor_query::TooLarge;
 use spoor_search::{Event, GapCode, Line, SearchError, SearchRequest, Searcher, Summary};
 
 const PRINCIPAL: &str = "(scheduled rules)";
@@ -25,7 +26,7 @@ impl PeriodSearcher for Periods {
     fn answer(
         &self,
         PeriodSearch { query, time, sources }: PeriodSearch,
-    ) -> BoxFuture<'_, Result<PeriodAnswer, String>> {
+    ) -> BoxFuture<'_, Result<PeriodAnswer, PeriodFailure>> {
         let request = SearchRequest {
             query,
             from: Some(time.from),
@@ -37,8 +38,14 @@ impl PeriodSearcher for Periods {
         };
         let judged = search(&self.searcher, request, |_| {}).map(|outcome| match outcome {
             Ok((answer, _)) => Ok(answer),
-            Err(SearchError::OverLimit(_)) => Err("its search would pass the scan limit".to_owned()),
-            Err(error) => Err(error.to_string()),
+            Err(SearchError::OverLimit(_)) => Err("its search would pass the scan limit".to_owned().into()),
+            Err(error) => {
+                let reason = error.to_string();
+                // An error that ends a running search has only its text.
+                let is_crowded_out = matches!(error, SearchError::Overloaded)
+                    || reason.contains(&TooLarge::Budget.to_string());
+                Err(PeriodFailure { reason, is_crowded_out })
+            }
         });
         judged.boxed()
     }

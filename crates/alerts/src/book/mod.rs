@@ -206,7 +206,8 @@ impl RuleBook {
 
     pub(crate) fn over(backend: Backend, counted_through: CountedThrough, indexing_lag: IndexingLag) -> Self {
         let (with_lists, newest, changing, loading) = Default::default();
-        let lists = Lists::new(backend.catalog.clone(), backend.store().clone(), backend.environment.clone());
+        let lists = Lists::new(backend.catalog.clone(), backend.store().clone(), backend.environment.clone())
+            .with_store_clock(backend.store_clock.clone());
         Self(
             Arc::new(Shared {
                 backend,

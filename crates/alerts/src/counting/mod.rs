@@ -82,7 +82,7 @@ async fn report(backend: &Backend, register: &str, message: String) -> Result<()
     let known: Option<Failure> = progress::read(&snapshot, register)?;
     if known.is_none_or(|known| known.message != message) {
         let version = snapshot.register(register).map(|it| it.version);
-        let failure = encode(&Failure { at: backend.environment.now(), message });
+        let failure = encode(&Failure { at: backend.shared_time(), message });
         backend.transact(vec![RegisterUpdate::set(register, version, failure)], Vec::new()).await?;
     }
     Ok(())

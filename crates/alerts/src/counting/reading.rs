@@ -156,7 +156,7 @@ impl Reading<'_> {
             if !self.windows.is_unfinished() {
                 return Ok(());
             }
-            for search in self.windows.take_wanted_searches(&self.rules, self.backend.environment.now()) {
+            for search in self.windows.take_wanted_searches(&self.rules, self.backend.shared_time()) {
                 self.search_older_lines(search).await?;
             }
             self.restore().await?;

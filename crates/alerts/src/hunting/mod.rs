@@ -4,6 +4,8 @@
 //! alerted, so any node can take over at any time. journal/watched-lists.md has the rule that it shares with indexing.
 
 mod flood;
+mod old_matches;
+mod overlap;
 mod recording;
 mod round;
 mod schedule;
@@ -13,6 +15,7 @@ use std::time::Duration;
 use spoor_lists::{List, Lists, OldLines, Progress};
 use tokio::time::sleep;
 
+pub use self::old_matches::OldMatches;
 use self::round::Round;
 use self::schedule::Schedule;
 use crate::error::Result;
@@ -22,6 +25,8 @@ use crate::{RuleBook, list_fence};
 const HUNTS: &str = "list-hunts";
 const EXPIRY: &str = "list-expiry";
 const PAUSE: Duration = Duration::from_millis(500);
+/// Every node holds them, in the list's progress.
+const MOST_FLOODS: usize = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct HuntLimits {
@@ -63,12 +68,13 @@ impl Hunter<'_> {
     }
 
     async fn hunt(self, name: &str) -> Result<()> {
-        let Backend { catalog, environment, .. } = self.backend;
+        let catalog = &self.backend.catalog;
         let snapshot = catalog.latest();
         let (Some(list), progress) = (List::find(&snapshot, name)?, Progress::of(&snapshot, name)?) else {
             return Ok(());
         };
-        let schedule = || Schedule { list: &list, first_pause: self.limits.patience, now: environment.now() };
+        let schedule =
+            || Schedule { list: &list, first_pause: self.limits.patience, now: self.backend.shared_time() };
         let Some(task) = schedule().next(&progress) else { return Ok(()) };
         let read = async {
             let _pin = catalog.pin(&snapshot);

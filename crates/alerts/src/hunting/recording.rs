@@ -12,6 +12,7 @@ use spoor_model::rotation::former_names;
 use spoor_model::{FileRef, ObjectId, ObjectKind, RuleInfo, TimeRange};
 use spoor_rules::Match;
 
+use super::overlap::shown_elsewhere;
 use crate::batch::{
     BatchWriter, Ceded, Lineage, Listing, MatchedLine, Numbering, Recorded, log_of, rule_hash,
 };
@@ -39,6 +40,13 @@ pub(super) enum Holder {
     Rest,
     /// They have passed to a file whose commit settled them, or have left the index.
     Nobody,
+}
+
+struct Owed {
+    listing: Listing,
+    line: OldLine,
+    /// False if another file shows the line too. It is recorded all the same, or its file's next version would alert.
+    alerts: bool,
 }
 
 /// A file's history finds its matches in a batch by name. So files that could be taken for each other never share one.
@@ -77,15 +85,30 @@ fn names_of(file: &FileEntry) -> BTreeSet<String> {
     earlier.chain([file.name().to_owned()]).collect()
 }
 
+fn by_file(lines: Vec<OldLine>) -> Vec<Vec<OldLine>> {
+    let mut by_file = BTreeMap::<_, Vec<OldLine>>::new();
+    for line in lines {
+        by_file.entry((line.file.source, line.file.key.clone(), line.file.id)).or_default().push(line);
+    }
+    let mut files = Vec::from_iter(by_file.into_values());
+    files.iter_mut().for_each(|lines| lines.sort_unstable_by_key(|line| line.record));
+    files
+}
+
 impl Recording<'_> {
+    /// How many alerts [`Self::record`] would raise.
+    pub async fn count(&self, lines: Vec<OldLine>) -> Result<u64> {
+        let (ledger, mut count) = (self.backend.catalog.ledger(), 0);
+        for files in by_file(lines).chunks(FILES_PER_COMMIT) {
+            let (owed, _) = self.owed(&ledger, files).await?;
+            count += owed.iter().flat_map(|(_, new)| new).filter(|it| it.alerts).count() as u64;
+        }
+        Ok(count)
+    }
+
     /// Takes all the lines that a search found. Gives the times of those that must be hunted again.
     pub async fn record(&self, lines: Vec<OldLine>) -> Result<Unread> {
-        let mut by_file = BTreeMap::<_, Vec<OldLine>>::new();
-        for line in lines {
-            by_file.entry((line.file.source, line.file.key.clone(), line.file.id)).or_default().push(line);
-        }
-        let mut files = Vec::from_iter(by_file.into_values());
-        files.iter_mut().for_each(|lines| lines.sort_unstable_by_key(|line| line.record));
+        let files = by_file(lines);
         let commits = Vec::from_iter(files.chunks(FILES_PER_COMMIT).map(|files| self.record_files(files)));
         stream::iter(commits).buffered(COMMITS_AT_ONCE).try_concat().await
     }
@@ -113,16 +136,26 @@ impl Recording<'_> {
         }
     }
 
-    /// Uploads the alerts that are owed according to the latest ledger.
-    async fn prepare(&self, files: &[Vec<OldLine>]) -> Result<(Vec<Command>, Unread)> {
-        let (ledger, rule) = (self.backend.catalog.ledger(), Arc::new(self.list.rule()));
-        let lookups = Vec::from_iter(files.iter().map(|lines| holder_of(&ledger, &lines[0])));
+    async fn owed(
+        &self,
+        ledger: &Ledger,
+        files: &[Vec<OldLine>],
+    ) -> Result<(Vec<(Box<FileEntry>, Vec<Owed>)>, Unread)> {
+        let rule = self.list.rule();
+        let lookups = Vec::from_iter(files.iter().map(|lines| holder_of(ledger, &lines[0])));
         let holders: Vec<_> = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         let (mut owed, mut lineages, mut unread) = (Vec::new(), Vec::new(), Unread::new());
+        let held = files.iter().zip(&holders).filter_map(|(lines, holder)| match holder {
+            Holder::File(file) => Some((&**file, &lines[..])),
+            _ => None,
+        });
+        let is_settled =
+            |file: &FileEntry| self.entries.iter().all(|it| it.added.revision <= file.facts.listed.version);
+        let mut are_shown = shown_elsewhere(ledger.snapshot(), &Vec::from_iter(held), is_settled).into_iter();
         for (lines, holder) in files.iter().zip(holders) {
             match holder {
                 Holder::File(file) => {
-                    let matches = self.matches_in(&file, lines);
+                    let matches = self.matches_in(&file, lines, &are_shown.next().unwrap_or_default());
                     if let Some(state) =
                         ledger.snapshot().source(file.file.source).filter(|_| !matches.is_empty())
                     {
@@ -139,16 +172,26 @@ impl Recording<'_> {
             }
         }
         let histories = Recorded::read(self.backend, &lineages, former_names).await?;
+        let new = move || {
+            let all = owed.into_iter().zip(histories);
+            all.map(|((file, matches), recorded)| (file, unrecorded(matches, &recorded, &rule))).collect()
+        };
+        Ok((compute(new).await?, unread))
+    }
+
+    /// Uploads the alerts that are owed according to the latest ledger.
+    async fn prepare(&self, files: &[Vec<OldLine>]) -> Result<(Vec<Command>, Unread)> {
+        let (ledger, rule) = (self.backend.catalog.ledger(), Arc::new(self.list.rule()));
+        let (owed, unread) = self.owed(&ledger, files).await?;
         let (backend, snapshot, list) = (self.backend.clone(), ledger.snapshot().clone(), self.list.clone());
         let hash = rule_hash(&rule.id);
         let batches = compute(move || {
             let mut drafts = Vec::<Draft>::new();
-            for ((file, matches), recorded) in owed.into_iter().zip(histories) {
-                let new = unrecorded(matches, &recorded, &rule);
+            for (file, new) in owed {
                 if !new.is_empty() {
                     let writer = &mut Draft::place(&file, &mut drafts, &backend).writer;
-                    new.into_iter().for_each(|(listing, line)| {
-                        push(writer, &snapshot, (&list, &rule), listing, (&file, &line))
+                    new.into_iter().for_each(|Owed { listing, line, alerts }| {
+                        push(writer, &snapshot, (&list, &rule), (listing, alerts), (&file, &line))
                     });
                 }
             }
@@ -174,14 +217,16 @@ impl Recording<'_> {
     }
 
     /// For the entries that are newer than the file's commit.
-    fn matches_in(&self, file: &FileEntry, lines: &[OldLine]) -> Vec<(Listing, OldLine)> {
-        let pairs = lines
-            .iter()
-            .flat_map(|line| line.targets.iter().map(move |&at| (self.entries[at as usize], line)));
+    fn matches_in(&self, file: &FileEntry, lines: &[OldLine], are_shown: &[bool]) -> Vec<Owed> {
+        let pairs = (lines.iter().zip(are_shown))
+            .flat_map(|it| it.0.targets.iter().map(move |&at| (self.entries[at as usize], it)));
         let later = pairs.filter(|(entry, _)| entry.added.revision > file.facts.listed.version);
-        later
-            .map(|(entry, line)| (Listing::new(entry, entry.rank().id, line.time_guessed), line.clone()))
-            .collect()
+        let owed = |(entry, (line, is_shown)): (&Entry, (&OldLine, &bool))| Owed {
+            listing: Listing::new(entry, entry.rank().id, line.time_guessed),
+            line: line.clone(),
+            alerts: !is_shown,
+        };
+        later.map(owed).collect()
     }
 }
 
@@ -197,12 +242,8 @@ fn lineage_of(file: &FileEntry, source: &str, rule: &RuleInfo) -> Lineage {
 
 /// A file may hold equal lines of which only some have alerted, so they are set against the recorded
 /// ones one for one. If those are lost without a trace, it alerts: a historical alert twice loses nothing, and pages nobody.
-fn unrecorded(
-    matches: Vec<(Listing, OldLine)>,
-    recorded: &Recorded,
-    rule: &RuleInfo,
-) -> Vec<(Listing, OldLine)> {
-    let claim = |(listing, line): &(Listing, OldLine)| {
+fn unrecorded(matches: Vec<Owed>, recorded: &Recorded, rule: &RuleInfo) -> Vec<Owed> {
+    let claim = |Owed { listing, line, .. }: &Owed| {
         Some((
             recorded.as_recorded(&listing.subject(rule), &String::from_utf8_lossy(&line.raw))?,
             line.record,
@@ -222,7 +263,7 @@ pub(super) fn push(
     writer: &mut BatchWriter,
     snapshot: &Snapshot,
     (list, rule): (&List, &Arc<RuleInfo>),
-    listing: Listing,
+    (listing, alerts): (Listing, bool),
     (file, line): (&FileEntry, &OldLine),
 ) {
     let Some(state) = snapshot.source(file.file.source) else { return };
@@ -230,7 +271,7 @@ pub(super) fn push(
     let log = log_of(&state.source, origin.map_or(file.name(), |(key, _)| key));
     let (group, tallies) = (listing.group(list, None), Vec::new());
     let matched =
-        Match { rule, alerts: true, is_time_guessed: line.time_guessed, group, tallies, combination: None };
+        Match { rule, alerts, is_time_guessed: line.time_guessed, group, tallies, combination: None };
     let line = MatchedLine {
         source: &state.source,
         file: &FileRef { key: file.name().to_owned(), ..file.file.clone() },

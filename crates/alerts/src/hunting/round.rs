@@ -7,21 +7,20 @@ use spoor_catalog::{Command, CommitError, FileEntry, Ledger, Refusal, Snapshot};
 use spoor_lists::{
     Entry, Hunt, HuntError, List, OldLine, Progress, Sightings, SummedUp, next_version, version_in,
 };
-use spoor_model::{ObjectKind, TimeRange, Timestamp};
+use spoor_model::{ObjectKind, Source, TimeRange, Timestamp};
 use spoor_rules::RuleSet;
 
 use super::flood::StillFound;
 use super::recording::{Holder, Recording, holder_of, push};
 use super::schedule::{Shortfall, Task};
-use super::{Hunter, flood};
+use super::{Hunter, MOST_FLOODS, flood};
 use crate::batch::{BatchWriter, Flood, Listing, rule_hash};
 use crate::error::{AlertsError, Result};
 use crate::list_fence;
+use crate::retention::retention_days;
 
 const LINES_AT_ONCE: u64 = 100_000;
 const LINE_BYTES_AT_ONCE: usize = 128 << 20;
-/// Every node holds them, in the list's progress.
-const MOST_FLOODS: usize = 10_000;
 /// About 25 minutes, after which a count that lacks some lines is better than none.
 const TRIES_FOR_AN_EXACT_COUNT: u32 = 9;
 
@@ -35,6 +34,13 @@ pub(super) struct Round<'a> {
     left: Shortfall,
     /// Another node has changed the progress, or the list has been removed.
     is_overtaken: bool,
+}
+
+struct CountedFlood<'a> {
+    entry: &'a Entry,
+    flood: Flood,
+    time: TimeRange,
+    sources: Vec<Arc<Source>>,
 }
 
 impl<'a> Round<'a> {
@@ -146,11 +152,33 @@ impl<'a> Round<'a> {
         let alerted = flood::alerted(backend, &ledger, self.list, &many).await?;
         for ((entry, count), alerted) in many.into_iter().zip(counts).zip(alerted) {
             match count {
-                Some(count) if count.lines > alerted.len() as u64 + most => floods.push(entry),
+                Some(count)
+                    if count.lines > alerted.len() as u64 + most
+                        && !self.had_alerted(entry, count.lines).await? =>
+                {
+                    floods.push(entry)
+                }
                 count => few.extend(count.map(|count| (entry, count.lines))),
             }
         }
         Ok(few)
+    }
+
+    /// Whether all but a few of its lines have had alerts that have expired. Only their files' histories tell.
+    async fn had_alerted(&self, entry: &Entry, lines: u64) -> Result<bool> {
+        let (Hunter { backend, old_lines, limits, .. }, entries) = (self.hunter, &[entry][..]);
+        let snapshot = backend.catalog.latest();
+        if lines > LINES_AT_ONCE || retention_days(&snapshot)?.is_none() {
+            return Ok(false);
+        }
+        match old_lines.lines(self.hunt(entries, self.task.time, &snapshot), LINE_BYTES_AT_ONCE).await {
+            Ok(found) if found.unread.is_none() => {
+                let recording = Recording { backend, list: self.list, progress: &self.progress, entries };
+                Ok(recording.count(found.items).await? <= limits.flood_lines)
+            }
+            Err(error @ HuntError::Failed(_)) => Err(failure(error)),
+            _ => Ok(false),
+        }
     }
 
     /// Each search takes all of an entry's lines, since equal lines of a file must be seen together.
@@ -195,7 +223,7 @@ impl<'a> Round<'a> {
         self.progress.floods.extend(entries.iter().map(|entry| (entry.rank().id, SummedUp::default())));
         if !entries.is_empty() {
             let registers = vec![next_version(&self.hunter.backend.catalog.latest())];
-            self.commit(Command::Transact { registers, alerts: Vec::new() }).await?;
+            self.commit(self.progress.clone(), Command::Transact { registers, alerts: Vec::new() }).await?;
         }
         Ok(entries)
     }
@@ -207,7 +235,7 @@ impl<'a> Round<'a> {
         list_fence::raise(backend, version_in(&backend.catalog.latest()), self.hunter.limits.patience)
             .await?;
         let (ledger, earlier) = (backend.catalog.ledger(), self.left.unread.take());
-        let (snapshot, rule) = (ledger.snapshot(), Arc::new(self.list.rule()));
+        let snapshot = ledger.snapshot();
         let _pin = backend.catalog.pin(snapshot);
         let counts = self.count(entries, TimeRange::ALL, snapshot, 0).await?;
         let partial = self.left.unread.is_some();
@@ -216,8 +244,7 @@ impl<'a> Round<'a> {
             return Ok(());
         }
         let alerted = flood::alerted(backend, &ledger, self.list, entries).await?;
-        let object = backend.new_object();
-        let (mut writer, mut files) = (BatchWriter::in_format(backend.catalog.format()), BTreeMap::new());
+        let mut floods = Vec::new();
         for ((entry, count), alerted) in entries.iter().zip(counts).zip(alerted) {
             let Some(Sightings { lines, time, sources }) = count else { continue };
             let hunt = self.hunt(&[entry], TimeRange::ALL, snapshot);
@@ -227,36 +254,57 @@ impl<'a> Round<'a> {
                 self.left.add_unread(unread);
                 continue;
             }
-            let (id, count) = (entry.rank().id, lines.saturating_sub(alerted));
-            let (earlier, summed) = (
-                self.progress.floods[&id],
-                SummedUp { revision: entry.added.revision, count, first_seen: time.from },
-            );
+            let (count, last_seen) = (lines.saturating_sub(alerted), Timestamp(time.to.0.saturating_sub(1)));
+            let flood =
+                Flood { count, alerted, first_seen: time.from, last_seen, partial: partial || is_unsure };
+            let sources =
+                sources.iter().filter_map(|id| Some(snapshot.source(*id)?.source.clone())).collect();
+            floods.push(CountedFlood { entry, flood, time, sources });
+        }
+        // A count takes long, and a log that is being written has a new version by then. Only its line is sought again.
+        let mut waiting = vec![&floods[..]];
+        while let Some(some) = waiting.pop().filter(|_| !self.is_overtaken) {
+            if !self.record_floods(some).await? {
+                let (first, second) = some.split_at(some.len() / 2);
+                waiting.extend([second, first].into_iter().filter(|it| !it.is_empty()));
+            }
+        }
+        Ok(())
+    }
+
+    /// False if the file of one of their lines has changed meanwhile.
+    async fn record_floods(&mut self, floods: &[CountedFlood<'_>]) -> Result<bool> {
+        let (backend, ledger) = (self.hunter.backend, self.hunter.backend.catalog.ledger());
+        let (snapshot, rule, object) = (ledger.snapshot(), Arc::new(self.list.rule()), backend.new_object());
+        let _pin = backend.catalog.pin(snapshot);
+        let (mut writer, mut files, mut progress) =
+            (BatchWriter::in_format(backend.catalog.format()), BTreeMap::new(), self.progress.clone());
+        for &CountedFlood { entry, flood, time, ref sources } in floods {
+            let (id, count) = (entry.rank().id, flood.count);
+            let earlier = progress.floods[&id];
             // As when it is hunted further back, and nothing older is found.
             let is_repeat = (earlier.count, earlier.first_seen) == (count, time.from);
             if count > 0 && !is_repeat {
-                let last_seen = Timestamp(time.to.0 - 1);
                 let (line, unread) = self.a_line_of(entry, time, &ledger).await?;
                 if line.is_none() && (unread.is_none() || self.task.tries < TRIES_FOR_AN_EXACT_COUNT) {
                     self.left
                         .add_unread(unread.or(Some((time, "a line that was counted was not found".into()))));
                     continue;
                 }
-                let names =
-                    sources.iter().filter_map(|id| Some(snapshot.source(*id)?.source.name.clone())).collect();
-                let flood =
-                    Flood { count, alerted, first_seen: time.from, last_seen, partial: partial || is_unsure };
+                let names = sources.iter().map(|it| it.name.clone()).collect();
                 let time_guessed = line.as_ref().is_some_and(|(line, _)| line.time_guessed);
                 let listing =
                     Listing { flood: Some((flood, names)), ..Listing::new(entry, id, time_guessed) };
                 if let Some((line, file)) = line {
-                    push(&mut writer, snapshot, (self.list, &rule), listing, (&file, &line));
+                    push(&mut writer, snapshot, (self.list, &rule), (listing, true), (&file, &line));
                     files.insert(file.file.id, file.as_hunted(object));
-                } else if let Some(state) = sources.iter().find_map(|id| snapshot.source(*id)) {
-                    writer.push_flood_without_line(listing, (self.list, &rule), &state.source, last_seen);
+                } else if let Some(source) = sources.first() {
+                    writer.push_flood_without_line(listing, (self.list, &rule), source, flood.last_seen);
                 }
             }
-            self.progress.floods.insert(id, summed);
+            progress
+                .floods
+                .insert(id, SummedUp { revision: entry.added.revision, count, first_seen: time.from });
         }
         let mut commands = Vec::new();
         if let Some(batch) = writer.finish(object) {
@@ -270,7 +318,7 @@ impl<'a> Round<'a> {
                     .chain(numbering.command()),
             );
         }
-        self.commit(Command::Together(commands)).await
+        self.commit(progress, Command::Together(commands)).await
     }
 
     /// The newest that can be read, with its file. Also gives what could not be.
@@ -295,17 +343,23 @@ impl<'a> Round<'a> {
         Ok((None, unread))
     }
 
-    /// With the progress. Whatever refuses it, the round starts again.
-    async fn commit(&mut self, command: Command) -> Result<()> {
-        let progress = Command::Transact { registers: vec![self.progress.store()], alerts: Vec::new() };
-        match self.hunter.backend.catalog.commit(Command::Together(vec![progress, command])).await {
-            Ok(committed) => self.progress.stored_by(committed.seq),
+    /// False if it was refused for its files. After any other refusal the round starts again.
+    async fn commit(&mut self, mut progress: Progress, command: Command) -> Result<bool> {
+        let store = Command::Transact { registers: vec![progress.store()], alerts: Vec::new() };
+        match self.hunter.backend.catalog.commit(Command::Together(vec![store, command])).await {
+            Ok(committed) => {
+                progress.stored_by(committed.seq);
+                self.progress = progress;
+            }
+            Err(CommitError::Refused(Refusal::FilesChanged(_) | Refusal::AlertedMeanwhile)) => {
+                return Ok(false);
+            }
             Err(CommitError::Refused(refusal)) if !matches!(refusal, Refusal::Invalid(_)) => {
                 self.is_overtaken = true
             }
             Err(error) => return Err(error.into()),
         }
-        Ok(())
+        Ok(true)
     }
 }
 

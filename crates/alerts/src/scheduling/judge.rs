@@ -4,7 +4,7 @@ use spoor_model::{GapKind, Timestamp};
 use spoor_rules::Rule;
 
 use super::alerted::{self, Period};
-use super::search::{PeriodSearch, PeriodSearcher, SearchedSources};
+use super::search::{PeriodFailure, PeriodSearch, PeriodSearcher, SearchedSources};
 use crate::batch::JudgedPeriod;
 use crate::stored::Backend;
 
@@ -39,12 +39,16 @@ pub(super) async fn judge(
     searcher: &dyn PeriodSearcher,
     rule: &Rule,
     task: &Task,
-    sources: &SearchedSources,
-) -> Result<Outcome, String> {
+) -> Result<Outcome, PeriodFailure> {
+    // Not those of when the rule was queued. Any later source's live lines will reopen the period.
+    let sources = SearchedSources::of(rule, &backend.catalog.latest());
     sources.missing.clone().map_or(Ok(()), Err)?;
     let (id, schedule) = (&rule.info().id, rule.schedule().expect("only scheduled rules are tracked"));
     let (query, time) = schedule.search(task.end);
     let mut answer = searcher.answer(PeriodSearch { query, time, sources: sources.names.clone() }).await?;
+    if sources.has_been_split(rule, &backend.catalog.latest()) {
+        return Err("a source was split during its search".to_owned().into());
+    }
     if task.is_early {
         answer.note_gap(GapKind::Passing, LAGGING.to_owned());
     }
@@ -52,7 +56,7 @@ pub(super) async fn judge(
     if let Err(expiry) = sources.check_retention(&backend.catalog.latest(), time) {
         // Nobody could find out any more whether such a row is true.
         if schedule.can_be_undone() {
-            return Err(expiry);
+            return Err(expiry.into());
         }
         doubt.get_or_insert(expiry);
     }

@@ -16,13 +16,14 @@ use std::time::Duration;
 
 use spoor_catalog::{Command, CommitError, Ledger, LineTimes, Refusal, RegisterUpdate, SEVENTH, Snapshot};
 use spoor_model::{ObjectKind, Seq, TimeRange, Timestamp};
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::arrivals::ArrivalCursor;
 use self::judge::{Outcome, judge};
-pub use self::search::{PeriodSearch, PeriodSearcher, SearchedSources};
+pub use self::search::{PeriodFailure, PeriodSearch, PeriodSearcher, SearchedSources};
 use self::track::{Times, Track};
 use crate::RuleBook;
 use crate::batch::{BatchWriter, JudgedPeriod};
@@ -64,9 +65,6 @@ pub(crate) async fn run(backend: &Backend, book: &RuleBook, searcher: Arc<dyn Pe
     catalog.keep_running(DUTY, run).await;
 }
 
-/// A rule's sources, and how far they had been indexed.
-type Readiness = Arc<(SearchedSources, Times)>;
-
 struct Scheduler<'a> {
     backend: &'a Backend,
     book: &'a RuleBook,
@@ -77,6 +75,8 @@ struct Scheduler<'a> {
     /// A rule goes to the back after each period, so one that has many to make up holds up no other.
     queue: VecDeque<Turn>,
     searches: JoinSet<Option<Searched>>,
+    /// Large searches run one at a time, or they would all outgrow the memory together, and all fail.
+    large_slot: Arc<Semaphore>,
     unrecorded_bytes: usize,
     store_at: Instant,
     /// From format 7 on.
@@ -85,20 +85,34 @@ struct Scheduler<'a> {
 
 struct Turn {
     rule: String,
-    readiness: Readiness,
+    /// How far its sources had been indexed.
+    times: Times,
     dropped: CancellationToken,
 }
 
 struct Searched {
     turn: Turn,
-    outcome: std::result::Result<Outcome, String>,
+    outcome: std::result::Result<Outcome, PeriodFailure>,
 }
 
 impl<'a> Scheduler<'a> {
     fn new(backend: &'a Backend, book: &'a RuleBook, searcher: Arc<dyn PeriodSearcher>) -> Self {
         let (tracks, busy, queue, searches, unrecorded_bytes, arrivals) = Default::default();
         let store_at = Instant::now() + STORE_INTERVAL;
-        Self { backend, book, searcher, tracks, busy, queue, searches, unrecorded_bytes, store_at, arrivals }
+        let large_slot = Arc::new(Semaphore::new(1));
+        Self {
+            backend,
+            book,
+            searcher,
+            tracks,
+            busy,
+            queue,
+            searches,
+            large_slot,
+            unrecorded_bytes,
+            store_at,
+            arrivals,
+        }
     }
 
     async fn round(&mut self) -> Result<()> {
@@ -184,13 +198,13 @@ impl<'a> Scheduler<'a> {
 
     /// The time is read before the lag, and the lag before each search confirms its snapshot.
     fn queue_those_due(&mut self, snapshot: &Snapshot) {
-        let (now, mut by_sources) = (self.backend.shared_time(), HashMap::<_, Readiness>::new());
+        let (now, mut by_sources) = (self.backend.shared_time(), HashMap::<_, Times>::new());
         for (id, track) in &self.tracks {
             if self.busy.contains_key(id) || track.next_period(Times { now, indexed_through: now }).is_none()
             {
                 continue;
             }
-            let readiness = by_sources.entry(track.rule().sources()).or_insert_with(|| {
+            let times = *by_sources.entry(track.rule().sources()).or_insert_with(|| {
                 let sources = SearchedSources::of(track.rule(), snapshot);
                 let lag = if sources.missing.is_some() {
                     Some(Duration::ZERO)
@@ -198,31 +212,39 @@ impl<'a> Scheduler<'a> {
                     self.searcher.lag(&sources.ids)
                 };
                 let indexed_through = lag.map_or(Timestamp::MIN, |lag| now.minus(lag).minus(LAG_ERROR));
-                Arc::new((sources, Times { now, indexed_through }))
+                Times { now, indexed_through }
             });
-            let turn =
-                Turn { rule: id.clone(), readiness: readiness.clone(), dropped: CancellationToken::new() };
+            let turn = Turn { rule: id.clone(), times, dropped: CancellationToken::new() };
             self.busy.insert(id.clone(), turn.dropped.clone().drop_guard());
             self.queue.push_back(turn);
         }
     }
 
+    fn next_turn(&mut self) -> Option<Turn> {
+        let is_large = |turn: &Turn| self.tracks.get(&turn.rule).is_some_and(Track::is_large);
+        let at =
+            self.queue.iter().position(|turn| self.large_slot.available_permits() > 0 || !is_large(turn))?;
+        self.queue.remove(at)
+    }
+
     fn start_searches(&mut self) {
         while self.searches.len() < SEARCHES_AT_ONCE
             && self.unrecorded_bytes < UNRECORDED_BYTES_MAX
-            && let Some(turn) = self.queue.pop_front()
+            && let Some(turn) = self.next_turn()
         {
             let Some(track) = self.tracks.get_mut(&turn.rule).filter(|_| !turn.dropped.is_cancelled()) else {
                 continue;
             };
-            let Some(task) = track.start(turn.readiness.1) else {
+            let Some(task) = track.start(turn.times) else {
                 self.busy.remove(&turn.rule);
                 continue;
             };
             let (backend, searcher, rule) =
                 (self.backend.clone(), self.searcher.clone(), track.rule().clone());
+            let slot = track.is_large().then(|| self.large_slot.clone().try_acquire_owned());
             self.searches.spawn(async move {
-                let judging = judge(&backend, &*searcher, &rule, &task, &turn.readiness.0);
+                let _slot = slot;
+                let judging = judge(&backend, &*searcher, &rule, &task);
                 let outcome = turn.dropped.run_until_cancelled(judging).await?;
                 Some(Searched { turn, outcome })
             });

@@ -15,7 +15,20 @@ pub trait PeriodSearcher: Send + Sync + 'static {
     fn lag(&self, sources: &BTreeSet<SourceId>) -> Option<Duration>;
 
     /// On a snapshot that it confirms.
-    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, String>>;
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, PeriodFailure>>;
+}
+
+#[derive(Clone, Debug)]
+pub struct PeriodFailure {
+    pub reason: String,
+    /// It might have fitted in the node's memory without the searches beside it.
+    pub is_crowded_out: bool,
+}
+
+impl From<String> for PeriodFailure {
+    fn from(reason: String) -> Self {
+        Self { reason, is_crowded_out: false }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -44,6 +57,12 @@ impl SearchedSources {
             names: read.iter().map(|it| it.name.clone()).collect(),
             missing: missing.or_else(|| read.is_empty().then(|| "there is no source".to_owned())),
         }
+    }
+
+    /// Whether lines may have moved to a source that is not among these.
+    pub(super) fn has_been_split(&self, rule: &Rule, snapshot: &Snapshot) -> bool {
+        let mut parts = snapshot.sources().map(|it| &it.source).filter(|it| it.settings.split_from.is_some());
+        parts.any(|it| rule.reads_source(it) && !self.ids.contains(&it.id))
     }
 
     /// A search only warns of expired lines. That will do for a window that is longer than the retention, and so always

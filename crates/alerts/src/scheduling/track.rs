@@ -9,6 +9,7 @@ use spoor_rules::{Rule, Schedule};
 use tokio::time::Instant;
 
 use super::judge::{Outcome, Task};
+use super::search::PeriodFailure;
 use crate::batch::JudgedPeriod;
 use crate::schedules::{Rejudging, RuleProgress};
 
@@ -25,6 +26,8 @@ const GATHER: Duration = Duration::from_mins(1);
 /// Reopened periods take at most one part in so many of a rule's time, though a second's worth at once.
 const LATE_SHARE: u32 = 4;
 const LATE_BURST: Duration = Duration::from_secs(1);
+/// A rule may have lacked memory only for a moment, so after this many it runs beside the others again.
+const LARGE_FOR_PERIODS: u32 = 50;
 
 #[derive(Clone, Copy)]
 pub(super) struct Times {
@@ -49,6 +52,7 @@ pub(super) struct Track {
     last_cause: Cause,
     has_newest_failed: bool,
     search: Option<Search>,
+    large_until: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -107,11 +111,17 @@ impl Track {
             last_cause: Cause::New,
             has_newest_failed: false,
             search: None,
+            large_until: Instant::now(),
         }
     }
 
     pub fn rule(&self) -> &Rule {
         &self.rule
+    }
+
+    /// Whether its search has lately lacked memory.
+    pub fn is_large(&self) -> bool {
+        Instant::now() < self.large_until
     }
 
     /// Whether the rule has changed. Its new text may mend what failed.
@@ -229,13 +239,16 @@ impl Track {
         Some(task)
     }
 
-    pub fn note(&mut self, outcome: Result<Outcome, String>, now: Timestamp) {
+    pub fn note(&mut self, outcome: Result<Outcome, PeriodFailure>, now: Timestamp) {
         let (Some(schedule), Some(search)) = (self.rule.schedule().cloned(), self.search.take()) else {
             return;
         };
         let (end, has_no_answer) = (search.end, outcome.is_err());
+        if outcome.as_ref().is_err_and(|it| it.is_crowded_out) {
+            self.large_until = Instant::now() + LARGE_FOR_PERIODS * schedule.every;
+        }
         let Outcome { alerts, doubt, is_lasting, withholds, is_too_late } =
-            outcome.unwrap_or_else(|reason| Outcome { doubt: Some(reason), ..Outcome::default() });
+            outcome.unwrap_or_else(|it| Outcome { doubt: Some(it.reason), ..Outcome::default() });
         self.pace(&schedule, &search, doubt.is_some());
         self.hindered.retain(|it| *it != end);
         if doubt.is_some() && !is_lasting && self.hindered.len() < HINDERED_MAX {

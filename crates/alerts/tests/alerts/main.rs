@@ -10,6 +10,7 @@ mod first_seen;
 mod fixture;
 mod half_broken;
 mod http;
+mod hunting;
 mod lies;
 mod listing;
 mod long_lines;

@@ -11,8 +11,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 use spoor_alerts::{
-    AlertFilter, DestinationKind, ListedAlert, NewDestination, PeriodAnswer, PeriodSearch, PeriodSearcher,
-    SaveOutcome, ScheduleStatus,
+    AlertFilter, DestinationKind, ListedAlert, NewDestination, PeriodAnswer, PeriodFailure, PeriodSearch,
+    PeriodSearcher, SaveOutcome, ScheduleStatus,
 };
 use spoor_catalog::{Arrival, Command, LineTimes};
 use spoor_model::{Clock, GapKind, SourceId, TimeRange, Timestamp};
@@ -48,7 +48,7 @@ impl PeriodSearcher for Index {
         *self.lag.lock()
     }
 
-    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, String>> {
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, PeriodFailure>> {
         *self.searches.lock() += 1;
         let rows = self.rows.lock()(&search.query, search.time.to.seconds() - START, *self.searches.lock());
         async move {
@@ -564,7 +564,7 @@ impl PeriodSearcher for OfLines {
         Some(Duration::ZERO)
     }
 
-    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, String>> {
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, PeriodFailure>> {
         let (mut answer, time) = (PeriodAnswer::default(), Timestamp::from_seconds(START + 150));
         for &(record, raw) in self.0.lock().iter().filter(|_| search.time.contains(time)) {
             let (source, file, raw) = (search.sources[0].clone(), "a.log".into(), raw.into());
@@ -589,4 +589,97 @@ async fn a_line_that_alerted_half_written_does_not_alert_again_when_it_is_finish
     seconds(120.0).await;
     let texts = Vec::from_iter(node.alerts_of("r").await.into_iter().map(|it| it.raw));
     assert_eq!(texts, ["x one", "x tw", "x twice"]);
+}
+
+/// Has memory for one large search. Any that runs beside another fails.
+#[derive(Default)]
+struct Cramped(Mutex<(u32, u32)>);
+
+impl PeriodSearcher for Cramped {
+    fn lag(&self, _: &BTreeSet<SourceId>) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, PeriodFailure>> {
+        let large = async move {
+            let before = *self.0.lock();
+            *self.0.lock() = (before.0 + 1, before.1);
+            seconds(5.0).await;
+            let (started, ended) = &mut *self.0.lock();
+            *ended += 1;
+            let is_alone = before.0 == before.1 && *started == before.0 + 1;
+            is_alone.then_some(()).ok_or(PeriodFailure { reason: "no memory".into(), is_crowded_out: true })
+        };
+        async move {
+            if search.query.starts_with("large") {
+                large.await?;
+            }
+            let mut answer = PeriodAnswer::default();
+            answer.push(serde_json::from_value(json!({ "found": true })).unwrap(), None);
+            Ok(answer)
+        }
+        .boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_that_do_not_fit_together_take_turns_and_hold_up_no_other() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.alerts.start_scheduling(Arc::new(Cramped::default()));
+    wait_until(&cluster, 101).await;
+    let large = Vec::from_iter((0..10).map(|at| format!("large{at}")));
+    node.add_rules(large.iter().map(|id| rule(id, 100, "")).chain([rule("small", 10, "")])).await;
+    wait_until(&cluster, 518).await;
+    assert_eq!(node.periods_of("small").await.last(), Some(&510));
+    wait_until(&cluster, 590).await;
+    for id in &large {
+        assert_eq!(node.periods_of(id).await, [200, 300, 400, 500], "{id}");
+    }
+}
+
+/// Each search takes 5 s, and finds a row if it has the source `new`.
+struct BySource;
+
+impl PeriodSearcher for BySource {
+    fn lag(&self, _: &BTreeSet<SourceId>) -> Option<Duration> {
+        Some(Duration::ZERO)
+    }
+
+    fn answer(&self, search: PeriodSearch) -> BoxFuture<'_, Result<PeriodAnswer, PeriodFailure>> {
+        let mut answer = PeriodAnswer::default();
+        for name in search.sources.iter().filter(|name| *name == "new") {
+            answer.push(serde_json::from_value(json!({ "user": name, "count": 1 })).unwrap(), None);
+        }
+        seconds(5.0).map(|()| Ok(answer)).boxed()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_that_comes_while_rules_are_searched_or_queued_is_searched_too() {
+    for split_from in [None, Some("logs".to_owned())] {
+        let cluster = Cluster::new(1);
+        let node = cluster.start("a").await;
+        node.alerts.start_scheduling(Arc::new(BySource));
+        wait_until(&cluster, 101).await;
+        let ids = Vec::from_iter((0..20).map(|at| format!("r{at}")));
+        node.add_rules(ids.iter().map(|id| by_user(id, 200, "> 0"))).await;
+        wait_until(&cluster, 207).await;
+        let (name, url, is_live) = ("new".into(), "s3://new".into(), split_from.is_none());
+        let settings = spoor_model::SourceSettings { split_from, ..Default::default() };
+        node.catalog
+            .commit(Command::AddSource { name, url, added_at: Timestamp(0), settings })
+            .await
+            .unwrap();
+        if is_live {
+            let (source, mut times) =
+                (node.catalog.latest().source_named("new").unwrap().source.id, LineTimes::default());
+            times.add(TimeRange::at(Timestamp::from_seconds(START + 195)));
+            node.catalog.commit(Command::NoteArrivals(vec![Arrival { source, times }])).await.unwrap();
+        }
+        wait_until(&cluster, 390).await;
+        for id in &ids {
+            assert_eq!(node.rows_of(id).await, ["200 new"], "{id} {is_live}");
+        }
+    }
 }

@@ -216,6 +216,7 @@ async fn wait_for_hunt(name: &str, client: &Client) -> Result<bool> {
 }
 
 fn note_gaps(list: &Value) {
+    list["hunt"]["warning"].as_str().into_iter().for_each(note);
     for gap in list["hunt"]["unfinished"].as_array().into_iter().flatten() {
         let again =
             gap["retry_at"].as_str().map_or(String::new(), |time| format!(" It is tried again at {time}."));

@@ -191,8 +191,7 @@ async fn a_limited_token_learns_nothing_of_other_sources_from_a_hunt() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: the README describes it"]
-async fn known_issue_a_hunt_alerts_once_on_a_line_that_a_trimmed_log_shares_with_its_copy() {
+async fn a_hunt_alerts_once_on_a_line_that_a_trimmed_log_shares_with_its_copy() {
     let user = User::replacing().await;
     let log = |seconds: std::ops::Range<u32>| {
         String::from_iter(seconds.map(|it| format!("2026-03-01T10:00:0{it}Z call from 10.0.0.{it}\n")))
@@ -204,6 +203,9 @@ async fn known_issue_a_hunt_alerts_once_on_a_line_that_a_trimmed_log_shares_with
         user.cluster.wait_until_indexed().await.unwrap();
     }
     user.add_list("feed.txt", "10.0.0.5\n", &FOR_YEARS).await;
+    assert_eq!(user.alerts("list/feed", 1).await.len(), 1);
+    user.land("app.log", log(4..10)).await;
+    user.add_list("feed.txt", "10.0.0.5\n", &["--retro", "20000d", "--wait"]).await;
     assert_eq!(user.alerts("list/feed", 1).await.len(), 1);
 }
 

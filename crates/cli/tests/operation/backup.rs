@@ -823,9 +823,8 @@ async fn a_scheduled_rule_goes_on_from_its_backup_under_the_same_ids() {
     assert!(lost.iter().all(|(end, id)| restored[end] == *id), "{lost:?} {restored:?}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: a restored index gives undated lines the time of their log's last version"]
-async fn known_issue_a_restore_keeps_the_ids_of_a_scheduled_rules_undated_lines() {
+/// Whether the alerts of two undated lines that came after the backup get the same IDs again after a restore.
+async fn undated_lines_keep_their_ids(is_log_made_anew: bool) -> bool {
     let mut site = Site::new(true).await;
     site.run("source add app s3://logs/app").await;
     std::fs::write(site.path("rules.yml"), "id: each\nschedule: 1s\nwindow: 1s\nquery: sudo").unwrap();
@@ -846,7 +845,23 @@ async fn known_issue_a_restore_keeps_the_ids_of_a_scheduled_rules_undated_lines(
     site.land("app/a.log", "sudo one\nsudo two\n".into()).await;
     let lost = ids(&site, 2).await;
     site.lose_the_index().await;
+    if is_log_made_anew {
+        site.land("app/a.log", String::new()).await;
+        site.land("app/a.log", "sudo one\nsudo two\n".into()).await;
+    }
     site.run(PLAIN_RESTORE).await;
     site.start_restored().await;
-    assert_eq!(ids(&site, 2).await, lost);
+    ids(&site, 2).await == lost
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: a restored index gives undated lines the time of their log's last version"]
+async fn known_issue_a_restore_keeps_the_ids_of_a_scheduled_rules_undated_lines() {
+    assert!(undated_lines_keep_their_ids(false).await);
+}
+
+/// This leaves the same backup and the same log as the test above. With the old IDs, a receiver would drop new events.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_says_the_same_again_while_the_index_is_lost_pages_under_new_ids() {
+    assert!(!undated_lines_keep_their_ids(true).await);
 }

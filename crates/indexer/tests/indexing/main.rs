@@ -13,6 +13,7 @@ mod faults;
 mod few_clues;
 mod files;
 mod finding;
+mod floods;
 mod format_5;
 mod gaps;
 mod half_broken;

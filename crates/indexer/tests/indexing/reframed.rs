@@ -106,3 +106,46 @@ async fn batches_that_had_left_their_file_are_opened_too() {
     let lines = shown(&cluster, Path::new("")).await.lines;
     assert!(lines.len() == 21 && lines.iter().all(|it| !it.1.contains("logRecords")), "{lines:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lists_hunt_warns_of_a_last_pass_that_was_skipped() {
+    for skips in [false, true] {
+        let mut cluster = in_format(FIFTH).await;
+        begin(&cluster, |number| format!("unit{number}\n"), Default::default()).await;
+        if skips {
+            skip_last_pass(&cluster).await;
+        }
+        upgrade(&mut cluster).await;
+        assert_eq!(
+            spoor_lists::List::default().hunt_warning(&cluster.node().catalog.latest()).is_some(),
+            skips
+        );
+    }
+}
+
+/// The numbers of the lines that alert in an upgrade, in a file that had one alert.
+async fn alerts_of_an_upgrade(text: String) -> Vec<u64> {
+    let mut cluster = in_format(FIFTH).await;
+    cluster.add_rule("evil").await;
+    cluster.add_source().await;
+    cluster.put("saved", text).await;
+    cluster.settle().await;
+    assert_eq!(cluster.alerts().await.len(), 1);
+    upgrade(&mut cluster).await;
+    assert!(matches!(cluster.ledger().await["saved"], Ok(3..)));
+    cluster.alerts().await.into_iter().filter(|it| it.2).map(|it| it.1).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_match_of_lines_that_were_one_record_passes_to_the_first_that_matches() {
+    let line = |(second, word)| format!("2026-03-01T10:00:0{second}Z {word}\r");
+    let lines = String::from_iter((1..).zip(["fine", "evil", "evil", "fine", "evil"]).map(line));
+    assert_eq!(alerts_of_an_upgrade(format!("2026-03-01T10:00:00Z opened\n{lines}\n")).await, [4, 6]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_rows_of_saved_results_do_not_alert_again() {
+    let row = |word| json!([{ "field": "@timestamp", "value": "2026-03-01 10:00:00.000" }, { "field": "@message", "value": word }]);
+    let results = json!({ "results": (["fine", "evil", "good"].map(row)), "status": "Complete" });
+    assert_eq!(alerts_of_an_upgrade(format!("{results}\n")).await, [0; 0]);
+}

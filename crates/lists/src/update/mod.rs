@@ -100,7 +100,7 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
     let snapshot = blobs.catalog.confirmed().await?;
     let _pin = blobs.catalog.pin(&snapshot);
     let old = List::find(&snapshot, &update.name)?.unwrap_or_default();
-    let (settings, updated_at) = (update.applied_to(&old.settings)?, blobs.now().await?);
+    let (settings, updated_at) = (update.applied_to(&old.settings)?, blobs.date().await?);
     let (now, watches_anew) = (Second::of(updated_at), watches_more(&settings, &old.settings));
     let replaced = if update.append { old.replaced } else { now };
     let header = match (update.is_table, settings.is_table) {

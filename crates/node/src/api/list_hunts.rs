@@ -13,6 +13,8 @@ pub(super) struct HuntStatus {
     entries_hunted: u64,
     floods: usize,
     unfinished: Vec<Unfinished>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -49,7 +51,8 @@ impl HuntStatus {
             (false, false) => HuntState::Partial,
             (false, true) => HuntState::Complete,
         };
-        Ok(Self { state, entries_hunted: progress.entries_hunted, floods: progress.floods.len(), unfinished })
+        let (entries_hunted, floods) = (progress.entries_hunted, progress.floods.len());
+        Ok(Self { state, entries_hunted, floods, unfinished, warning: list.hunt_warning(snapshot) })
     }
 }
 

@@ -159,7 +159,7 @@ impl<'a> Counter<'a> {
     fn note_loss(&mut self, what: &str, cause: &dyn std::fmt::Display) {
         let message = format!("Counting {what}, so it may have missed alerts; {cause}");
         tracing::error!("{message}");
-        self.unsaved_loss = Some(Failure { at: self.backend.environment.now(), message });
+        self.unsaved_loss = Some(Failure { at: self.backend.shared_time(), message });
     }
 
     /// Asking for every source's lag is not free, so it is left unknown unless something is due.
@@ -192,7 +192,7 @@ impl<'a> Counter<'a> {
         Ok(Horizon {
             lags: lags.collect(),
             removed: removed::with_unread_files(snapshot)?,
-            retention: kept_for.map(|kept_for| (kept_for, self.backend.environment.now())),
+            retention: kept_for.map(|kept_for| (kept_for, self.backend.shared_time())),
             ..Horizon::at(at)
         })
     }

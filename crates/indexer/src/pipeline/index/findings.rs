@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
-use spoor_alerts::Claim;
+use spoor_alerts::{Claim, OldMatches};
 use spoor_catalog::LineTimes;
 use spoor_model::TimeRange;
 use spoor_records::{Forms, RawRecord, Record};
@@ -35,6 +35,8 @@ pub(crate) struct Findings {
     /// The print of a line that makes each.
     #[serde(skip)]
     pub claimants: HashMap<Claim, Print>,
+    #[serde(skip)]
+    pub old_matches: OldMatches,
     /// Sums of a hash of each record's place and format: of all, and of those that had been judged.
     pub cut: u64,
     pub old_cut: u64,
@@ -58,6 +60,7 @@ impl Default for Findings {
             matched: BTreeSet::new(),
             claims: Vec::new(),
             claimants: HashMap::new(),
+            old_matches: OldMatches::default(),
             cut: 0,
             old_cut: 0,
             begun_cut: 0,
@@ -90,6 +93,7 @@ impl Findings {
         self.matched.extend(more.matched);
         self.claims.extend(more.claims);
         self.claimants.extend(more.claimants);
+        self.old_matches.add(&more.old_matches);
         (self.cut, self.old_cut) = (self.cut.wrapping_add(more.cut), self.old_cut.wrapping_add(more.old_cut));
     }
 }

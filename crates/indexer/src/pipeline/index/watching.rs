@@ -141,6 +141,9 @@ impl IndexedBlock<'_> {
             group: listing.group(list, Some(record)),
             tallies: Vec::new(),
         };
+        if matched.alerts && !is_new {
+            findings.old_matches.note(&list.name, watched.rank, 1);
+        }
         alerts.push_listed(listing, matched, self.item.matched_line(&line, time, is_historical));
     }
 
@@ -184,8 +187,11 @@ fn sift(
     match past.recorded.as_recorded(subject, &text) {
         Some(claim) => (!holds(claim)).then_some(true),
         None if past.recorded.has_reframed(subject, &text) => Some(false),
-        None => {
-            Some(is_later || !line.is_old || !past.recorded.as_reframed(subject, &text).is_some_and(holds))
-        }
+        None => Some(
+            !past.recorded.as_cut_out(subject, &text).is_some_and(&mut holds)
+                && (is_later
+                    || !line.is_old
+                    || !past.recorded.as_reframed(subject, &text).is_some_and(holds)),
+        ),
     }
 }

@@ -537,6 +537,10 @@ impl Job {
         if !misjudged.is_empty() {
             return recall(node, ledger, &self.watcher, misjudged).await;
         }
+        let old_matches = results.files.iter().map(|it| &it.findings.old_matches);
+        if node.rules.leave_floods_to_hunts(old_matches.sum()).await.map_err(trouble)? {
+            return Err(Outcome::Again);
+        }
         let of_file =
             |(file, result): (&Admitted, &FileResult)| (file.item.source.id, result.findings.unzoned);
         unzoned::note(&self.node, self.to_read.iter().zip(&results.files).map(of_file).collect()).await?;
