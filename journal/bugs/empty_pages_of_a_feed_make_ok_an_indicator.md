@@ -8,6 +8,8 @@
 
 **Fix.** It may be either, so its first value is only a key, and the reply names it.
 
-**What is left.** `[{"error":"none"}]` has the shape of a table with one row, and is taken for one.
+A blank such as `none` is no indicator there either, as it is in no other cell.
+
+**What is left.** `[{"error":"timeout"}]` has the shape of a table with one row, and is taken for one.
 
 **Test.** `empty_pages_give_no_indicators_however_they_were_saved`.

@@ -6,6 +6,6 @@
 
 **Cause.** A search's condition was an OR with an AND for each of up to 2,048 candidates. No block was ruled out, so each line met them all.
 
-**Fix.** The condition is a tree: bundles of first values, then one first value, then a set of second values. It holds for the same lines, and a line meets about a hundred tests at most. A set for each field was rejected, since it also passes the pairs that are settled, and those fill the limit.
+**Fix.** The condition is a tree: bundles of first values, then one first value, then a set of second values. It holds for the same lines, and a line meets about a hundred tests at most. The script then took 29 s and 14 s of CPU, in one run of a debug build on a busy machine. A set for each field was rejected, since it also passes the pairs that are settled, and those fill the limit.
 
 **Test.** `a_line_meets_few_tests_however_many_combinations_are_sought`.

@@ -133,7 +133,7 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
         }
         if cell.is_key && is_whole_key {
             let at = add_key(piece, own, cell.text);
-            piece.untitled_keys.extend(is_untitled.then_some(at));
+            piece.untitled_keys.extend((is_untitled && !is_blank(cell.text)).then_some(at));
         }
     }
     if is_of_a_file {

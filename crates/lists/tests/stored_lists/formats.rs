@@ -405,4 +405,5 @@ async fn empty_pages_give_no_indicators_however_they_were_saved() {
             assert_eq!((&*indicators, changes.warnings.len()), ("", 1), "{file}");
         }
     }
+    assert_eq!(read(&watched(), r#"[{"error":"none"}]"#).await.0, "");
 }
