@@ -8,4 +8,4 @@
 
 **Fix.** That holds only for a line that was recorded before the bound moved back, and that no copy has shown to be the dismissed text's.
 
-**Test.** `a_line_that_is_older_than_an_earlier_retention_is_erased`.
+**Test.** `an_earlier_retention_spares_only_the_lines_that_were_recorded_under_it`.

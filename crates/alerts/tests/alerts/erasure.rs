@@ -217,3 +217,23 @@ async fn a_copy_erases_the_alerts_of_its_own_records_however_they_were_cut_then(
     assert_eq!(own(1, format!("{secret} and the rest of its line")).await, of_secret);
     assert!(own(1, failure("bob", 1)).await.is_empty());
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_retention_spares_only_the_lines_that_were_recorded_under_it() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    node.add_rules(["id: any\nquery: user=*".to_owned()]).await;
+    node.land("before.json", &failure("ann", 1)).await;
+    let source = node.catalog.latest().source_named("logs").unwrap().source.id;
+    let commit = async |command| node.catalog.commit(command).await.unwrap();
+    let moved_back = || node.catalog.latest().source(source).unwrap().bound_moved_back;
+    commit(Command::Retain { source, from: node.environment.now() }).await;
+    commit(Command::Restore { source, from: Timestamp::MIN }).await;
+    commit(Command::MoveBoundBack { source, bound_moved_back: moved_back(), expired: Vec::new() }).await;
+    commit(Command::EndRestoration { source, bound_moved_back: moved_back() }).await;
+    node.land("after.json", &failure("hunter2", 2)).await;
+    for key in ["before.json", "after.json"] {
+        erase(&node, key, "").await;
+    }
+    assert_eq!(erased(&node).await, [false, true]);
+}

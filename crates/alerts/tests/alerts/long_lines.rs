@@ -132,3 +132,18 @@ async fn a_listing_holds_few_of_the_long_lines_that_are_small_in_the_store() {
     });
     assert_eq!(slowly.try_collect::<Vec<_>>().await, Ok(vec![6; 12]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_alerts_of_counting_rules_share_their_line_too() {
+    let cluster = Cluster::new(1);
+    let node = cluster.start("a").await;
+    let rule = |at| format!("id: r{at}\nwindow: 1h\nquery: 'w{at}x | count | where count >= 1'\n");
+    node.add_rules((0..RULES).map(rule)).await;
+    let lines = [line("ann", 100_000)];
+    node.land("a.log", &lines[0]).await;
+    seconds(60.0).await;
+    assert!(shown(&node).await == for_each_rule(&lines));
+    let sizes = cluster.bucket.list(Some(&"alerts".into())).map_ok(|it| it.size);
+    let sizes: Vec<_> = sizes.try_collect().await.unwrap();
+    assert!(sizes.iter().sum::<u64>() < 200_000, "{sizes:?}");
+}

@@ -272,19 +272,3 @@ async fn a_line_that_only_a_scheduled_rule_matched_is_erased_after_a_rotation_an
         eventually(first, async || user.alerts("timed", 1).await[0]["raw"] == "(erased)").await;
     }
 }
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_line_that_is_older_than_an_earlier_retention_is_erased() {
-    let user = User::new().await;
-    user.add_rules(PLAIN.trim_end_matches("---\n")).await;
-    let now = jiff::Timestamp::now();
-    user.land("today.log", format!("{now} fine\n")).await;
-    for days in ["7d", "365d"] {
-        user.ok(&["source", "set", "logs", "--retention", days]).await;
-        user.cluster.wait_until_indexed().await.unwrap();
-    }
-    let line = |(ago, text)| format!("{} {text}\n", now - jiff::SignedDuration::from_hours(ago));
-    let lines = [(404, "fine"), (403, "hunter2"), (402, "calm"), (401, "end")].map(line);
-    user.land("app.log", lines.concat()).await;
-    erase_second(&user, &lines).await;
-}
