@@ -15,3 +15,5 @@ To fail the object until the listing is allowed would hold back its new lines fo
 **Test.** `versions_that_are_read_after_the_object_which_they_became_add_no_line_on_minio`.
 
 **Cost.** One listing of versions for a deleted version that opens like a later object and is not exactly its text.
+
+**More of its kind.** [A rotated object now waits](sliding_export_compressed_during_restart_doubles.md) for its log's kept versions. The seeded histories in `versioned/histories.rs` still show lines twice for a key that is moved to an unrelated name, if the moved object changes too before either is read: 6 of 24 keys in one run. Nothing then leads from the one key to the other. They lose no line, and that test allows doubles only for keys that were moved.

@@ -1,5 +1,7 @@
 //! What each kind of store can do, so that other crates ask that, and not which kind it is.
 
+use spoor_model::VersionId;
+
 use crate::Provider;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -15,6 +17,11 @@ pub struct Abilities {
 impl Abilities {
     const DIRECTORY: Self = Self { is_file_system: true, id_before_versioning: None, hourly_log_name: None };
     const BUCKET: Self = Self { is_file_system: false, ..Self::DIRECTORY };
+
+    /// Whether two IDs show one and the same write. Objects that are written while versioning is off all share one.
+    pub fn are_of_one_write(self, one: Option<&VersionId>, other: Option<&VersionId>) -> bool {
+        one == other && one.is_some_and(|id| Some(&*id.0) != self.id_before_versioning)
+    }
 
     /// Of a URL that [`Location`](crate::Location) accepts. Unlike that, it does not touch the disk.
     pub fn of(url: &str) -> Self {

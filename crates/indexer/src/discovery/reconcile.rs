@@ -941,10 +941,11 @@ impl Reconciler {
         indexed: &HashMap<String, FileRef>,
     ) -> Vec<Task> {
         let (mut tasks, mut amendments) = (Vec::new(), Vec::new());
-        let names_a_write = |id: &VersionId| Some(&*id.0) != self.reader.abilities().id_before_versioning;
+        let (store, may_redate) = (self.reader.abilities(), self.node.catalog.format() >= SEVENTH);
         for (task, id) in readable {
-            let id = id.filter(|id| names_a_write(id) && self.node.catalog.format() >= SEVENTH);
-            match indexed.get(&*task.key).filter(|it| id.is_some() && it.version.id == id) {
+            let is_it =
+                |it: &&FileRef| may_redate && store.are_of_one_write(it.version.id.as_ref(), id.as_ref());
+            match indexed.get(&*task.key).filter(is_it) {
                 Some(FileRef { key, id, .. }) => {
                     let change = Amend::Redate(task.version.modified);
                     amendments.push((Amendment { key: key.clone(), id: *id, change }, false))

@@ -95,10 +95,10 @@ pub(super) async fn has_lines_of(
         (Object { scheduler: &node.config.scheduler, logs, key, version }, lost.version.size);
     // A source within another knows a blob by the end of its key.
     let may_be_its_key = has_its_name || (!is_here && (key.ends_with(&lost.key) || lost.key.ends_with(key)));
-    if (version.same_content(&lost.version) && (may_be_its_key || !version.etag.is_of_blob()))
-        || (has_its_name && goes_on_from_kept((node, source), &object, &lost.version).await?)
-    {
+    if version.same_content(&lost.version) && (may_be_its_key || !version.etag.is_of_blob()) {
         return Ok(true);
+    } else if has_its_name && let Some(verdict) = by_history((node, source), &object, &lost.version).await? {
+        return Ok(verdict);
     } else if !is_later && (*was_overwritten || !has_its_name) {
         return Ok(false);
     }
@@ -132,21 +132,27 @@ pub(super) async fn has_lines_of(
     Ok(object.examine(u64::MAX, search).await? == Some(true))
 }
 
-/// A version that its bucket has kept is read in its turn, or skipped for this very reason.
-async fn goes_on_from_kept(
+/// What the versions that its bucket has kept say, if they decide. A kept one is read in its turn, or skipped for being the start of
+/// the next. After a deletion or an empty version the same lines may be new events, so nothing else may end its gap.
+async fn by_history(
     (node, source): (&Node, &Source),
     object: &Object<'_>,
     lost: &FileVersion,
-) -> Result<bool, ReadError> {
+) -> Result<Option<bool>, ReadError> {
     let Some(kept) = KeptVersions::of(node, source).filter(|_| object.version.id.is_some()) else {
-        return Ok(false);
+        return Ok(None);
     };
     let is_lost = |it: &FileVersion| it.same_content(lost);
-    match kept.history(object.key, is_lost).await.map(|mut it| it.newest_first.pop().filter(is_lost)) {
-        Ok(Some(found)) => object.goes_on_from(&found).await,
-        Ok(None) | Err(ReadError::Denied(_)) => Ok(false),
-        Err(error) => Err(error),
+    let history = match kept.history(object.key, is_lost).await {
+        Err(ReadError::Denied(_)) if lost.id.is_none() => return Ok(None),
+        listed => listed?,
+    };
+    let Some(found) = history.newest_first.last().filter(|it| is_lost(it)) else { return Ok(None) };
+    let heir = history.newest_first.iter().find(|it| it.id == object.version.id);
+    if heir.is_some_and(|heir| history.is_unbroken(found, heir) == Some(false)) {
+        return Ok(Some(false));
     }
+    Ok(object.goes_on_from(found).await?.then_some(true))
 }
 
 /// Whether it is a JSON document that had those bytes with fewer records in its list.

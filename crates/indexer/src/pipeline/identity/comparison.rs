@@ -18,7 +18,7 @@ use spoor_alerts::Lineage;
 use spoor_catalog::{Clue, FileEntry, FileOutcome, Mark, Original, Share};
 use spoor_model::rotation::{earlier_keys, follows, generation, split, uncompressed};
 use spoor_model::{BlockInfo, FIRST_ASIDE, FileRef, Overwrites, Reading, SourceId, TimeRange, Timestamp};
-use spoor_store::ReadError;
+use spoor_store::{Abilities, ReadError};
 
 use super::earlier::{Earlier, Found, Search, clue_of_places, has_text, next_generation};
 use super::evidence::{
@@ -627,7 +627,11 @@ impl Comparison<'_> {
                 || earlier.entry.facts.overwritten
                 || self.text.is_some_and(|text| text.bytes != self.file.version.size),
             is_packed_form: self.is_exactly(earlier) && self.may_pack(earlier),
-            is_put_back: earlier.is_put_back_as(&self.subject.file, self.text.map(|it| it.bytes)),
+            is_put_back: earlier.is_put_back_as(
+                &self.subject.file,
+                self.text.map(|it| it.bytes),
+                Abilities::of(&self.subject.source.url),
+            ),
             overwrites: self.subject.overwrites_of(&earlier.entry, &earlier.name),
         }
     }

@@ -13,7 +13,7 @@ use spoor_model::rotation::{
     COMPRESSIONS, earlier_keys, former_names, generation, previous_generation, split, uncompressed,
 };
 use spoor_model::{FileId, FileRef, Overwrites, SourceId, Timestamp};
-use spoor_store::OldVersion;
+use spoor_store::{Abilities, OldVersion};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::opening::Opening;
@@ -69,13 +69,15 @@ impl Earlier {
     }
 
     /// Whether that file, whose text has this length, is its own version again. Azure and KMS then give it another ETag. One that
-    /// states no time may be a state that has recurred, such as `auditing disabled`.
-    pub fn is_put_back_as(&self, file: &FileRef, text_bytes: Option<u64>) -> bool {
+    /// states no time may be a state that has recurred, such as `auditing disabled`, unless its ID shows the very same write.
+    pub fn is_put_back_as(&self, file: &FileRef, text_bytes: Option<u64>, store: Abilities) -> bool {
         let has_its_text =
             file.version.etag.inode().is_none() && self.whole.is_some() && self.whole == text_bytes;
+        let is_same_write =
+            store.are_of_one_write(self.entry.file.version.id.as_ref(), file.version.id.as_ref());
         self.name == file.key
             && (self.entry.file.version.same_content(&file.version) || has_its_text)
-            && !self.entry.stated().is_empty()
+            && (!self.entry.stated().is_empty() || is_same_write)
     }
 
     pub fn is_rest(&self) -> bool {

@@ -79,7 +79,8 @@ pub(crate) async fn go_back(
     let current = &history.newest_first[at];
     judged.learn(context.ledger, source.id, &history.newest_first).await.map_err(unavailable)?;
     let mut owed = judged.owed(&history.newest_first, at);
-    if owed.pop_if(|it| it.same_content(current)).is_none() && is_skipped {
+    let is_owed = owed.pop_if(|it| it.same_content(current)).is_some();
+    if !is_owed && is_skipped {
         return unless_unproved;
     }
     give_turn(file, current, is_skipped && history.was_deleted_after(current));
@@ -100,14 +101,18 @@ pub(crate) async fn go_back(
     // They are the start of the very next version only.
     file.outgrown = if refused.is_empty() { owed[..outgrown].to_vec() } else { Vec::new() };
     let chosen = next.unwrap_or(current);
-    file.predecessor = judged.last.and_then(|version| {
+    file.predecessor = judged.last.clone().and_then(|version| {
         let was_overwritten = history.is_unbroken(&version, chosen)?;
         // The ledger agrees with that, unless the key has been deleted since.
         (!was_overwritten || history.was_deleted_after(chosen))
             .then_some(Predecessor { version, was_overwritten })
     });
     let Some(next) = next.filter(|_| goes_back) else {
-        return Ok(file.predecessor.as_ref().is_some_and(|it| !(it.was_overwritten && continues_own)));
+        // A version that was found late has taken its key since it was read, which only its ID tells.
+        let is_back = !is_owed && current.size > 0 && !file.item.is_redone && !judged.has_bytes_of(current);
+        return Ok(
+            is_back || file.predecessor.as_ref().is_some_and(|it| !(it.was_overwritten && continues_own))
+        );
     };
     file.origin = Origin::Skipped(logs);
     give_turn(file, next, history.was_deleted_after(next));

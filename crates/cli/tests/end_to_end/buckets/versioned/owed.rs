@@ -99,6 +99,8 @@ async fn a_version_that_could_not_be_listed_stays_owed_through_changes_of_its_so
     reader.denied.send_replace(LISTINGS);
     reader.miss(&[10..20, 20..30], false).await;
     reader.user.ok(&["source", "reindex", "logs"]).await;
+    // A node knows its bucket's time only to a second or two.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     for retention in ["--retention=1000d", "--retention=2000d"] {
         reader.user.ok(&["source", "set", "logs", retention]).await;
     }
@@ -123,8 +125,8 @@ async fn known_issue_a_version_that_could_not_be_listed_stays_owed_when_a_folder
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "known issue: docs/known-issues.md describes it"]
-async fn known_issue_a_version_that_is_found_late_does_not_double_an_undated_present_one() {
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_version_that_is_found_late_does_not_double_an_undated_present_one_on_minio() {
     let reader = Reader::of(0..10).await;
     reader.denied.send_replace(LISTINGS);
     reader.user.ok(&["source", "set", "logs", "--exclude=*.gz"]).await;
@@ -184,6 +186,41 @@ async fn a_log_that_is_rotated_while_all_reads_are_denied_is_shown_once_on_minio
     reader.denied.send_replace(None);
     assert_eq!(lines_once_whole(&reader.user).await, 9);
     assert_eq!(reader.user.alerts("all", 9).await.len(), 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_denied_version_is_not_taken_for_the_start_of_the_log_after_its_deletion_on_minio() {
+    let reader = Reader::of(0..4).await;
+    let put = async |text: &'static str| reader.site.logs.put(&"app/b.gz".into(), text.into()).await.unwrap();
+    reader.denied.send_replace(READS);
+    reader.user.ok(&["source", "set", "logs", "--exclude=*.gz"]).await;
+    wait(&reader.user).await;
+    put("an event\n").await;
+    reader.site.delete("b.gz").await;
+    put("an event\nanother event\n").await;
+    reader.miss(&[], false).await;
+    // It looks for the lines of failed files first.
+    wait(&reader.user).await;
+    assert_eq!(reader.user.json(&["files", "--state=failed"]).await.len(), 1);
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 7);
+    assert_eq!(reader.user.alerts("all", 7).await.len(), 7);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_compressed_log_that_grows_and_is_moved_while_all_reads_are_denied_leaves_no_gap_on_minio() {
+    let reader = Reader::of(0..2).await;
+    reader.denied.send_replace(Some("/logs/app/"));
+    reader.user.ok(&["source", "set", "logs", "--exclude=*.gz"]).await;
+    for (key, numbers) in [("a.gz", 2..6), ("a.gz", 2..8), ("archive/a-2026-03-01.gz", 2..8)] {
+        reader.site.put(key, numbers).await;
+    }
+    reader.site.delete("a.gz").await;
+    reader.miss(&[], false).await;
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 8);
 }
 
 /// Without its delete marker, nothing shows that the key's first text was moved.
