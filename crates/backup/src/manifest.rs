@@ -78,7 +78,7 @@ pub(crate) struct Alerts {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Backup {
     pub number: u64,
-    /// It holds every commit from before this, by the clock of the node that made it.
+    /// It holds every commit from before this, by the clock of the index's store.
     pub taken_at: Timestamp,
     /// The keys that the catalog named, and that were missing or corrupt in the index.
     pub missing: BTreeSet<String>,

@@ -30,7 +30,7 @@ mod trial;
 use spoor_model::names;
 
 pub use api::{END_MARK, WARNING, serve_mcp_on_stdio};
-pub use area::open_index;
+pub use area::{environment_of, open_index};
 pub use config::{Config, SignOn};
 pub use identity::{Keys, authority_certificate};
 pub use names::names_like;

@@ -74,17 +74,22 @@ pub fn revoke_groups_before_restore(plan: &mut Plan, names: &[String]) {
 }
 
 /// Nodes may start once it returns.
-pub async fn begin_restore(mut plan: Plan, revoked: &[String], revoked_groups: &[String]) -> Result<Filling> {
+pub async fn begin_restore(
+    mut plan: Plan,
+    revoked: &[String],
+    revoked_groups: &[String],
+    environment: &Environment,
+) -> Result<Filling> {
     // Any session may have been ended since, and people can simply sign on again.
     for name in Vec::from_iter(plan.snapshot().registers(sessions::PREFIX).map(|(name, _)| name.to_owned())) {
         plan.remove_register(&name);
     }
-    let (environment, from) = (Environment::system(), &plan.restored);
+    let from = &plan.restored;
     let details = json!({
         "url": from.url, "number": from.number, "taken_at": from.taken_at, "revoked": revoked,
         "revoked_groups": revoked_groups,
     });
     plan.mark_index().await?;
-    store_alone(plan.index(), "restore", details, &environment).await.context("cannot write to the index")?;
-    Ok(plan.begin(&environment).await?)
+    store_alone(plan.index(), "restore", details, environment).await.context("cannot write to the index")?;
+    Ok(plan.begin(environment).await?)
 }

@@ -4,7 +4,6 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use spoor_catalog::Imported;
-use spoor_model::Environment;
 use tokio::fs::File;
 
 use crate::output::{note, say};
@@ -45,9 +44,9 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Import(Transfer { index, file }) => {
             let input = File::open(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
-            let (_, store) = spoor_node::open_index(&index)?;
+            let (url, store) = spoor_node::open_index(&index)?;
             let Imported { seq, missing } =
-                spoor_catalog::import(store, &Environment::system(), input).await?;
+                spoor_catalog::import(store, &spoor_node::environment_of(&url)?, input).await?;
             note(&format!("Imported the catalog as of commit {seq}."));
             if !missing.is_empty() {
                 note(&format!("Objects that it names are missing from the index ({}):", missing.len()));

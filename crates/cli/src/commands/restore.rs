@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use serde_json::json;
 use spoor_backup::{Filling, Gap, Plan, Purpose, Restore, Restored};
 use spoor_catalog::Snapshot;
-use spoor_model::Environment;
+use spoor_model::Timestamp;
 use spoor_store::{Cloud, Location};
 
 use super::backup::BackupAccess;
@@ -79,7 +79,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     ensure!(is_apart, "the index must lie apart from its backup");
     let source = (backup.to_string(), cloud.open(&backup.to_string(), &access)?);
     let (index_url, store) = spoor_node::open_index(&args.index)?;
-    let (target, environment) = ((index_url.clone(), store), Environment::system());
+    let (target, environment) = ((index_url.clone(), store), spoor_node::environment_of(&index_url)?);
     let filling = match Restore::open(source, target, args.number, spoor_catalog::latest_format()).await? {
         Restore::New(mut plan) => {
             plan.restored.access = access;
@@ -90,7 +90,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             } else if args.take_over {
                 plan.set_purpose(Purpose::TakeOver { index_url });
             }
-            describe(&plan, &revoked, &revoked_groups)?;
+            describe(&plan, &revoked, &revoked_groups, environment.now())?;
             if args.dry_run {
                 return Ok(ExitCode::SUCCESS);
             }
@@ -103,7 +103,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
             );
             ensure!(args.yes || !std::io::stdin().is_terminal() || is_confirmed()?, "nothing was restored");
             warn_unless_held(plan.hold(&environment).await?);
-            spoor_node::begin_restore(*plan, &revoked, &revoked_groups).await?
+            spoor_node::begin_restore(*plan, &revoked, &revoked_groups, &environment).await?
         }
         Restore::Begun(filling, catalog) => {
             check_was_begun_so(&filling, &catalog, &args)?;
@@ -186,9 +186,9 @@ fn revoke(plan: &mut Plan, args: &Args) -> Result<Vec<String>> {
     Ok(Vec::from_iter(names))
 }
 
-fn describe(plan: &Plan, revoked: &[String], revoked_groups: &[String]) -> Result<()> {
+fn describe(plan: &Plan, revoked: &[String], revoked_groups: &[String], now: Timestamp) -> Result<()> {
     let Restored { url, number, taken_at, .. } = &plan.restored;
-    let age = duration(Environment::system().now().since(*taken_at).as_secs_f64());
+    let age = duration(now.since(*taken_at).as_secs_f64());
     say(&format!("Backup {number} in {url} holds the index as of {taken_at}, {age} ago."))?;
     for (number, taken_at) in &plan.others {
         say(&format!("Backup {number}, of {taken_at}, is kept there too."))?;

@@ -322,13 +322,6 @@ async fn a_password_in_a_url_that_is_refused_is_not_recorded() {
         }
     }
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
-
-    for [noun, verb] in [["session", "revoke"], ["group", "remove"], ["rule", "remove"], ["saved", "remove"]]
-    {
-        assert!(cluster.run(&[noun, verb, &admin, "--token", &admin]).await.is_err());
-    }
-    let records = audited(&cluster, &admin, "*").await.concat();
-    assert!(records.contains("session.revoke") && !records.contains(&admin[admin.len() - 40..]), "{records}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -523,4 +516,11 @@ async fn a_secret_that_is_given_in_place_of_a_name_is_not_recorded() {
         assert!(cluster.run(&[&command[..], &["--token", &admin]].concat()).await.is_err());
     }
     assert_eq!(audited(&cluster, &admin, "hunter2").await, [""; 0]);
+
+    for [noun, verb] in [["session", "revoke"], ["group", "remove"], ["rule", "remove"], ["saved", "remove"]]
+    {
+        assert!(cluster.run(&[noun, verb, &admin, "--token", &admin]).await.is_err());
+    }
+    let records = audited(&cluster, &admin, "*").await.concat();
+    assert!(records.contains("session.revoke") && !records.contains(&admin[admin.len() - 40..]), "{records}");
 }

@@ -613,7 +613,7 @@ async fn searches_read_from_the_backup_what_a_restore_has_yet_to_copy() {
         spoor_catalog::latest_format(),
     );
     let spoor_backup::Restore::New(plan) = restore.await.unwrap() else { panic!("it has begun") };
-    drop(spoor_node::begin_restore(*plan, &[], &[]).await.unwrap());
+    drop(spoor_node::begin_restore(*plan, &[], &[], &spoor_model::Environment::system()).await.unwrap());
     site.start("s3://other-bucket").await;
     site.await_listing().await;
     for hunt_or_scan in ["search bob", "search /b.b/"] {
@@ -780,7 +780,7 @@ async fn a_resumed_restore_is_refused_if_it_keeps_fewer_tokens_than_it_began_wit
         spoor_catalog::latest_format(),
     );
     let spoor_backup::Restore::New(plan) = restore.await.unwrap() else { panic!("it has begun") };
-    drop(spoor_node::begin_restore(*plan, &[], &[]).await.unwrap());
+    drop(spoor_node::begin_restore(*plan, &[], &[], &spoor_model::Environment::system()).await.unwrap());
     let resume = "restore s3://backup-bucket --index s3://other-bucket --keep-token analyst";
     site.refusal(resume, "`leaver` works").await;
     site.run(&format!("{resume} --keep-token leaver")).await;

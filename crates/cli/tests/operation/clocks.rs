@@ -30,6 +30,12 @@ async fn deadlines_with_store_ahead(clock_ahead: i64) {
         assert!((DAY - 600..DAY + 600).contains(&left), "{end}");
     };
 
+    // A date that is too late would hide from a restore's operator which changes are lost.
+    let backup = cluster.run(&["backup", "s3://backup/spoor", "--json"]).await.unwrap();
+    let taken_at: jiff::Timestamp =
+        serde_json::from_str::<Value>(&backup).unwrap()["taken_at"].as_str().unwrap().parse().unwrap();
+    assert_in_a_day(&json!(taken_at + Duration::from_hours(24)));
+
     let job = post("jobs", json!({ "query": "intruder" })).await;
     assert_in_a_day(&job["expires_at"]);
     cluster.run(&["query", "result", job["id"].as_str().unwrap()]).await.unwrap();

@@ -18,7 +18,7 @@ use super::body::{self, Input};
 use super::change::{Change, vet};
 use super::{Reply, Shared};
 use crate::access::{Caller, Role};
-use crate::area::open_area;
+use crate::area::{environment_of, open_area};
 use crate::error::ApiError;
 use crate::state::Node;
 
@@ -129,7 +129,8 @@ async fn open(
         node.index.clone(),
         Options { keep, segments, drop_old_formats },
     );
-    let session = Session::open(catalog, index, (url.clone(), store), options, node.environment.clone());
+    let environment = environment_of(&node.index_url).map_err(ApiError::invalid)?;
+    let session = Session::open(catalog, index, (url.clone(), store), options, environment);
     Ok((url, session.await?.checking(crate::restore::CHECKS)))
 }
 
