@@ -6,6 +6,6 @@
 
 **Cause.** The finished line reopened its period, and lines were paired with earlier alerts only by their whole text.
 
-**Fix.** An earlier alert whose own line is no longer in the answer stands for the line with its record's number that starts with its text. Rows that `sort` or `fields` make are not paired so.
+**Fix.** An earlier alert whose own line is no longer in the answer stands for the line with its file and number that starts with its text. Rows that `sort` or `fields` make are not paired so.
 
 **Test.** `a_line_that_alerted_half_written_does_not_alert_again_when_it_is_finished`.

@@ -6,8 +6,8 @@
 
 **Cause.** Every column of such rows was a key, and `sort` adds `@file` and `@record` by itself.
 
-**Fix.** Where each row is a line, those two and the looked-up columns are no keys. Rows are paired one for one, so that loses nothing while no row can leave the answer, or while the row has `@raw`. Otherwise they stay keys.
+**Fix.** Where each row is a line, it is known by its `@raw`. Without that, those two columns are no keys if no row can leave the answer, since rows are paired one for one.
 
-**What is left.** A rule whose `fields` are edited alerts again on the rows of a period that is then reopened. That is the side that loses nothing.
+**What is left.** [Other rows without `@raw`](scheduled_rows_still_alert_twice.md), the looked-up cell among them.
 
 **Test.** `a_row_is_kept_only_if_no_further_line_can_undo_it`.

@@ -63,6 +63,11 @@ impl Schedule {
         !self.trends.keeps_rows
     }
 
+    /// Whether a line can leave a period's answer only by changing, and not for a newer one.
+    pub fn gives_every_line(&self) -> bool {
+        self.trends.keeps_rows && !self.trends.is_cut
+    }
+
     /// The cells by which the row is known again once it has gained lines, or its rule or a list has changed.
     pub fn group_of(&self, row: &Row) -> Row {
         let telling = row.iter().filter(|(column, _)| self.trends.tells_rows_apart(column));

@@ -1,7 +1,7 @@
 //! What more lines can do to the rows of a query: which columns stay as they are, and whether a row can go.
 
 use spoor_query::{
-    Addition, Aggregate, Comparison, Expr, Function, Input, Key, Leaf, Pipeline, Query, RowOperator, Test,
+    Aggregate, Comparison, Expr, Function, Input, Key, Leaf, Pipeline, Query, RowOperator, Test,
 };
 
 /// Of a cell, as its row gains lines.
@@ -19,22 +19,25 @@ pub(crate) struct Trends {
     /// The columns that the rows were made by, unless one has since been dropped or written over.
     keys: Option<Vec<String>>,
     /// If each row is a line, the columns that can change while it stays that line.
-    unsteady: Vec<String>,
+    unsteady: &'static [&'static str],
     /// No further line can take a row away.
     pub keeps_rows: bool,
+    /// It gives only its newest lines. Each of them has matched, but further ones can take its place.
+    pub is_cut: bool,
 }
 
 impl Trends {
     pub fn of_rule(text: &str) -> Self {
         let Ok(query) = spoor_query::parse(text) else {
-            return Self { columns: Vec::new(), keys: None, unsteady: Vec::new(), keeps_rows: false };
+            return Self { columns: Vec::new(), keys: None, unsteady: &[], is_cut: false, keeps_rows: false };
         };
         let staying =
             |names: &mut dyn Iterator<Item = &str>| names.map(|it| (it.to_owned(), Trend::Stays)).collect();
         let mut this = Self {
             columns: Vec::new(),
             keys: None,
-            unsteady: Vec::new(),
+            unsteady: &[],
+            is_cut: false,
             keeps_rows: subsearches_only_add(text, &query),
         };
         match &query.pipeline {
@@ -48,14 +51,16 @@ impl Trends {
             Pipeline::Aggregate { aggregate, .. } => this.columns = after(aggregate, |_| Trend::Stays),
             Pipeline::FieldSummary { .. } => this.columns = staying(&mut ["field"].into_iter()),
         }
+        this.is_cut = matches!(query.pipeline, Pipeline::Lines { limit: Some(_), .. });
         this.take_keys();
         query.pipeline.steps().iter().for_each(|step| this.follow(step));
-        // Equal rows are paired one for one, so fewer keys lose nothing while no row can go.
-        if gives_lines(&query.pipeline) && (this.keeps_rows || this.stays(Input::Raw.name())) {
-            let looked_up =
-                query.filter.additions().into_iter().filter(|it| matches!(it, Addition::Lookup(_)));
-            let names = looked_up.flat_map(Addition::names).chain([Input::File.name(), Input::Record.name()]);
-            this.unsteady = names.map(String::from).collect();
+        if gives_lines(&query.pipeline) {
+            if this.stays(Input::Raw.name()) {
+                this.keys = Some(vec![Input::Raw.name().to_owned()]);
+            } else if this.keeps_rows && !this.is_cut && query.lists().is_empty() {
+                // Equal rows are paired one for one, so fewer keys lose nothing while no row can go.
+                this.unsteady = &["@file", "@record"];
+            }
         }
         this
     }
@@ -63,7 +68,7 @@ impl Trends {
     /// What is computed from the keys adds nothing to them, and changes with a list that it looks up.
     pub fn tells_rows_apart(&self, column: &str) -> bool {
         self.keys.as_ref().map_or_else(|| self.stays(column), |keys| has_name(keys, column))
-            && !has_name(&self.unsteady, column)
+            && !self.unsteady.contains(&column)
     }
 
     fn take_keys(&mut self) {
@@ -175,10 +180,9 @@ fn subsearches_only_add(text: &str, query: &Query) -> bool {
         }
     }
     let only_gains = |inner: &String| {
-        let is_cut = |it: Query| matches!(it.pipeline, Pipeline::Lines { limit: Some(_), .. });
         let trends = Trends::of_rule(inner);
         found.contains(&inner)
-            && !spoor_query::parse(inner).is_ok_and(is_cut)
+            && !trends.is_cut
             && trends.keeps_rows
             && trends.columns.iter().all(|(_, trend)| *trend == Trend::Stays)
     };
@@ -193,10 +197,13 @@ fn a_row_is_kept_only_if_no_further_line_can_undo_it() {
         ("x", "NOT y | limit 5", true, ""),
         ("x", "| fields a, b", true, "a b"),
         ("x", "| sort n | limit 5 | fields a", false, "a"),
-        ("x", "| sort n", true, "n @time @source @raw"),
+        ("x", "| sort n", true, "@raw"),
+        ("x", "| eval f = @file | fields f, @raw", true, "@raw"),
+        ("x", "| limit 1 | fields user, @file", true, "user @file"),
+        ("x", "ip in list(bad) | fields user, @file", true, "user @file"),
         ("x", "| fields user, @file, @record", true, "user"),
         ("x", "| sort n | limit 1 | fields n, @file", false, "n @file"),
-        ("x", "| lookup people by user output team | fields user, team", true, "user"),
+        ("x", "| lookup people by user output team | fields user, team", true, "user team"),
         ("x", "| count by @file", true, "@file"),
         ("x", "| fields user, @file | count by @file", true, "@file"),
         ("x", "| top user", false, "user"),
@@ -224,4 +231,10 @@ fn a_row_is_kept_only_if_no_further_line_can_undo_it() {
         let stay = Vec::from_iter(columns.into_iter().filter(|it| trends.tells_rows_apart(it))).join(" ");
         assert_eq!((trends.keeps_rows, &*stay), (keeps_rows, staying), "{query}");
     }
+}
+
+#[test]
+#[ignore = "known issue: a row does not carry its line, so one without `@raw` is known only by its cells"]
+fn known_issue_a_row_is_known_by_its_line_whatever_its_columns() {
+    assert!(!Trends::of_rule("x | eval f = @file | fields user, f").tells_rows_apart("f"));
 }

@@ -76,9 +76,27 @@ pub struct Cursor {
     /// The lines of all pages so far. It follows that in turn, and the cursors of 0.5.0 lack it.
     #[serde(skip)]
     pub given: u64,
-    /// Of the first page. Later ones have no line of a newer one. It comes last, and the cursors of 0.5.0 lack it too.
+    /// Those of the first page. It comes last, and the cursors of 0.5.0 lack it too.
     #[serde(skip)]
-    pub newest_source: Option<SourceId>,
+    pub sources: Option<SourcesSeen>,
+}
+
+/// Stands for a set of sources, since a new one always has a higher ID.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourcesSeen {
+    newest: SourceId,
+    count: usize,
+}
+
+impl SourcesSeen {
+    pub fn of<'a>(ids: impl Iterator<Item = &'a SourceId> + Clone) -> Option<Self> {
+        Some(Self { newest: *ids.clone().max()?, count: ids.count() })
+    }
+
+    /// The newest, if all are still among these. A newer source then has none of their lines.
+    pub fn newest_if_all_in<'a>(self, ids: impl Iterator<Item = &'a SourceId>) -> Option<SourceId> {
+        (ids.filter(|id| **id <= self.newest).count() == self.count).then_some(self.newest)
+    }
 }
 
 /// What later pages need of the first, and could not work out again.
@@ -95,7 +113,7 @@ pub struct Carried {
 impl Cursor {
     pub fn encode(&self, query: &str, key: &[u8; 32]) -> String {
         seal(
-            postcard::to_stdvec(&(self, &self.carried, self.given, self.newest_source))
+            postcard::to_stdvec(&(self, &self.carried, self.given, self.sources))
                 .expect("a cursor always encodes"),
             query,
             key,
@@ -106,8 +124,8 @@ impl Cursor {
         let cursor = unseal(text, query, key).and_then(|bytes| {
             let (cursor, rest) = postcard::take_from_bytes(&bytes).ok()?;
             let (carried, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-            let (given, newest_source) = postcard::from_bytes(rest).unwrap_or_default();
-            Some(Self { carried, given, newest_source, ..cursor })
+            let (given, sources) = postcard::from_bytes(rest).unwrap_or_default();
+            Some(Self { carried, given, sources, ..cursor })
         });
         cursor.ok_or_else(|| SearchError::Invalid("the cursor does not come from this query".into()))
     }

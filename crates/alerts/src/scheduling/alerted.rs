@@ -85,9 +85,11 @@ impl Period<'_> {
         pair_off(&mut rows, &mut earlier, |(id, _)| *id, |it| it.id);
         pair_off(&mut rows, &mut earlier, |(_, it)| self.group_of(it), |it| self.group_of_alert(it));
         // A line may have alerted when only its start was written.
-        for begun in earlier.iter().filter(|it| !it.file.is_empty()) {
+        for begun in earlier.iter().filter(|_| self.schedule.gives_every_line()) {
             let start = begun.raw.to_string();
-            let goes_on = |it: &FoundLine| it.record == begun.record && it.raw.starts_with(&start);
+            let goes_on = |it: &FoundLine| {
+                (&it.file, it.record) == (&begun.file, begun.record) && it.raw.starts_with(&start)
+            };
             if let Some(at) = rows.iter().position(|(_, it)| it.line.as_ref().is_some_and(goes_on)) {
                 rows.remove(at);
             }

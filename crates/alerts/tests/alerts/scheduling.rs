@@ -575,20 +575,30 @@ impl PeriodSearcher for OfLines {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_line_that_alerted_half_written_does_not_alert_again_when_it_is_finished() {
+async fn alerted_as_the_answer_changes(query: &str, later: Vec<(u64, &'static str)>) -> Vec<String> {
     let (cluster, index) = (Cluster::new(15), Arc::new(OfLines(vec![(1, "x one"), (2, "x tw")].into())));
     let node = cluster.start("a").await;
     node.alerts.start_scheduling(index.clone());
     wait_until(&cluster, 101).await;
-    node.add_rules(["id: r\nschedule: 100s\nwindow: 100s\ndelay: 1s\nquery: x".to_owned()]).await;
+    node.add_rules([format!("id: r\nschedule: 100s\nwindow: 100s\ndelay: 1s\nquery: {query}")]).await;
     node.land_line(&Lines::default(), 150, "ann").await;
     wait_until(&cluster, 230).await;
-    *index.0.lock() = vec![(1, "x one"), (3, "x twice"), (2, "x two")];
+    *index.0.lock() = later;
     node.land_line(&Lines::default(), 150, "bob").await;
     seconds(120.0).await;
-    let texts = Vec::from_iter(node.alerts_of("r").await.into_iter().map(|it| it.raw));
+    node.alerts_of("r").await.iter().map(|it| it.raw.to_string()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_alerted_half_written_does_not_alert_again_when_it_is_finished() {
+    let texts = alerted_as_the_answer_changes("x", vec![(1, "x one"), (3, "x twice"), (2, "x two")]).await;
     assert_eq!(texts, ["x one", "x tw", "x twice"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_that_takes_anothers_place_under_a_limit_alerts_although_it_starts_alike() {
+    let texts = alerted_as_the_answer_changes("x | limit 2", vec![(1, "x one"), (2, "x two")]).await;
+    assert_eq!(texts, ["x one", "x tw", "x two"]);
 }
 
 /// Has memory for one large search. Any that runs beside another fails.

@@ -40,6 +40,17 @@ async fn a_later_page_has_no_gap_for_a_source_that_came_after_the_first() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_later_page_is_partial_if_its_source_was_removed_and_added_again() {
+    let user = user().await;
+    let first = summary(&user, &["search", "wipe", "--limit=1"]).await;
+    user.ok(&["source", "remove", "logs", "--yes"]).await;
+    user.ok(&["source", "add", "logs", user.path("logs").to_str().unwrap()]).await;
+    user.cluster.wait_until_indexed().await.unwrap();
+    let page = summary(&user, &["search", "wipe", "--cursor", first["cursor"].as_str().unwrap()]).await;
+    assert_eq!(page["status"], "partial", "{page}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_sweep_takes_a_name_under_file_for_a_files() {
     let user = User::new().await;
     user.land("a.log", "saved my_invoice.zip\n").await;

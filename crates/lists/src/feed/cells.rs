@@ -117,8 +117,11 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
         let own = piece.entries.len();
         is_of_a_file |= says_file(&cell);
         let is_whole_key = add_indicators(piece, &cell, is_untitled);
-        if cell.usage == Use::FileNames || cell.usage == Use::Chosen && Role::of(cell.title) == Role::File {
+        let names_files = piece.entries.len() > own && Role::of(cell.title) == Role::File;
+        if names_files || cell.usage == Use::FileNames {
             piece.take_for_file_names(own);
+        }
+        if cell.usage == Use::FileNames || cell.usage == Use::Chosen && names_files {
             names.extend(own..piece.entries.len());
         }
         if cell.usage == Use::Unsure
@@ -136,7 +139,11 @@ pub(super) fn add_cells<'a>(piece: &mut Piece, cells: impl Iterator<Item = Cell<
             piece.untitled_keys.extend((is_untitled && !is_blank(cell.text)).then_some(at));
         }
     }
-    if is_of_a_file {
+    // Of several indicators, the type does not say which it is of.
+    if is_of_a_file
+        && let [only] = &piece.entries[first..].iter().filter(|it| it.is_indicator).collect::<Vec<_>>()[..]
+        && matches!(&only.target, Target::Domain(name) if name.eq_ignore_ascii_case(&only.text))
+    {
         piece.take_for_file_names(first);
     }
     // A row may repeat its indicator, or the host of its URL.

@@ -111,7 +111,7 @@ impl Place {
             COLLECTION_KEYS.contains(&self.title()) && !self.is_element && !LABEL_KEYS.contains(&key);
         let is_list =
             self.is_list && PAYLOAD_KEYS.contains(&key) || COLLECTION_KEYS.contains(&key) || is_of_a_kind;
-        Self { role: Role::of(&path).max(least), path, is_list, is_element: false, depth: self.depth + 1 }
+        Self { role: Role::of(key).max(least), path, is_list, is_element: false, depth: self.depth + 1 }
     }
 
     /// All that lies under a chosen key is its value, and what is under no key is a plain list.
@@ -234,7 +234,12 @@ impl Place {
             };
             let is_key = matches!(usage, Use::Chosen | Use::Indicators)
                 || is_keyed_by_first && at == 0 && !has_network;
-            Cell { title: key, text, usage, is_key }
+            let title = if Role::of(&place.path) == Role::File && place.role != Role::File {
+                &place.path
+            } else {
+                key
+            };
+            Cell { title, text, usage, is_key }
         });
         add_cells(piece, cells, is_untitled);
         if let Some((key, ..)) =

@@ -83,6 +83,8 @@ pub(crate) struct Reader<R> {
     kind: Kind,
     /// Whether its statements may have versions, and expire or be withdrawn one by one.
     pub has_objects: bool,
+    /// Such a file cannot have been cut unnoticed.
+    pub is_one_document: bool,
     /// How much of the first batch stands above the first statement.
     start: usize,
     /// Whether keys are indicators where no title says which cells are. The first batch settles it.
@@ -116,6 +118,7 @@ impl<R: BufRead + Seek> Reader<R> {
             options,
             kind: Kind::Lines,
             has_objects: false,
+            is_one_document: false,
             start: 0,
             takes_keys: None,
             versions,
@@ -260,6 +263,7 @@ impl<R: BufRead + Seek> Reader<R> {
                 context.make_room_for(documents.length);
                 let each = Vec::from_iter(documents.each(text.unread()));
                 context.is_one_document = self.takes_keys.is_none() && each.len() == 1 && text.is_all_read();
+                self.is_one_document = context.is_one_document;
                 (in_pieces(&each, &context, |piece, it| dialect.read(piece, it, &context)), documents.length)
             }
         };

@@ -221,10 +221,11 @@ impl Difference {
         self.changes.added + self.changes.changed + self.changes.unchanged
     }
 
-    /// Whether the file brings nothing new, and lacks this entry of the list.
+    /// Whether the file brings nothing new, withdraws nothing, and lacks this entry of the list.
     pub fn stops_before(&self, entry: EntryId) -> bool {
         let place = self.known.binary_search_by_key(&entry, |known| known.id);
-        self.changes.added == 0 && place.is_ok_and(|it| self.known[it].fate == Fate::Leaves)
+        self.changes.added + self.changes.withdrawn == 0
+            && place.is_ok_and(|it| self.known[it].fate == Fate::Leaves)
     }
 
     /// Comes after the feed. Gives the indicators that leave, if an earlier file may have reserves for them.

@@ -155,7 +155,8 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
     }
     check_not_empty(&difference, only_adds)?;
     let leaving = difference.finish();
-    let stops_short = draft.list.last_entry.0.is_some_and(|it| difference.stops_before(it));
+    let stops_short =
+        !reader.is_one_document && draft.list.last_entry.0.is_some_and(|it| difference.stops_before(it));
     let Difference { mut likeness, last_entry, mut removed, mut changes, .. } = { difference };
     changes.removed -= promote(blobs, &mut draft, leaving, &mut removed).await?;
     changes.read_as = reader.format();

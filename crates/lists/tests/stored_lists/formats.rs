@@ -407,3 +407,24 @@ async fn empty_pages_give_no_indicators_however_they_were_saved() {
     }
     assert_eq!(read(&watched(), r#"[{"error":"none"}]"#).await.0, "");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_files_row_keeps_its_host_and_a_nested_name_beside_a_hash_is_no_indicator() {
+    let hash = "a3".repeat(32);
+    for (update, file, expected) in [
+        (table(), format!("type,sha256,domain\nfile,{hash},evil.example\n"), &["domain", "hash"][..]),
+        (table(), "type,url\nfile,http://evil.example/\n".into(), &["domain"]),
+        (
+            watched(),
+            format!(r#"[{{"file":{{"name":"svchost.exe","hash":{{"sha256":"{hash}"}}}}}}]"#),
+            &["hash"],
+        ),
+    ] {
+        let rig = Rig::start(Limits::default()).await;
+        rig.add(&update, &file).await.unwrap();
+        let entries = rig.entries_after(Rank::default()).await;
+        let mut kinds = Vec::from_iter(entries.iter().map(|it| it.listed.target.kind()));
+        kinds.sort();
+        assert_eq!(kinds, expected, "{file}");
+    }
+}

@@ -186,3 +186,23 @@ async fn a_watched_feed_that_is_cut_at_any_lines_end_changes_nothing() {
         assert_eq!(shrinks(&Update { watch: Some(false), ..update }, (0..19).collect()).await, 1);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_that_revokes_its_last_entry_or_is_one_document_is_not_taken_for_cut() {
+    let object = |n: u8, is_revoked: bool| {
+        let (id, pattern) = (format!("indicator--{n}"), format!("[ipv4-addr:value = '10.0.0.{n}']"));
+        format!(
+            "{}\n",
+            serde_json::json!({ "type": "indicator", "id": id, "pattern": pattern, "revoked": is_revoked })
+        )
+    };
+    let objects = |revoked: u8| String::from_iter((0..20).map(|n| object(n, n == revoked)));
+    let array =
+        |count: u8| serde_json::json!(Vec::from_iter((0..count).map(|n| format!("10.0.0.{n}")))).to_string();
+    for (first, second) in [(objects(99), objects(19)), (array(20), array(19))] {
+        let (rig, update) =
+            (Rig::start(Limits::default()).await, Update { is_confirmed: false, ..watched() });
+        rig.add(&update, &first).await.unwrap();
+        assert_eq!(rig.add(&update, &second).await.unwrap().removed, 1);
+    }
+}

@@ -16,7 +16,7 @@ use super::{Gather, Outlet, Question};
 use crate::job::{Fields, Goal, LineGoal};
 use crate::local_node::LocalNode;
 use crate::outcome::Outcome;
-use crate::position::{Carried, Cursor, Position};
+use crate::position::{Carried, Cursor, Position, SourcesSeen};
 use crate::schedule::memory::OverBudget;
 use crate::schedule::pace::Demand;
 use crate::{Event, IndicatorReport, SearchError};
@@ -112,10 +112,10 @@ async fn lines(session: &mut Session<'_>, goal: &LineGoal) -> Result<Option<Stri
             let carried = Carried { from: Some(session.question.time().from), gaps };
             let given = session.question.cursor.as_ref().map_or(0, |it| it.given) + session.sent;
             let last = last.filter(|_| session.question.lines_left != Some(session.sent));
-            let of_now = || selection.sources.keys().max().copied();
-            let newest_source = session.question.cursor.as_ref().map_or_else(of_now, |it| it.newest_source);
+            let of_now = || SourcesSeen::of(selection.sources.keys());
+            let sources = session.question.cursor.as_ref().map_or_else(of_now, |it| it.sources);
             let snapshot = selection.snapshot.seq();
-            let cursor = last.map(|last| Cursor { snapshot, last, carried, given, newest_source });
+            let cursor = last.map(|last| Cursor { snapshot, last, carried, given, sources });
             return Ok(cursor.map(|it| it.encode(&session.question.text, &session.local.config.cursor_key)));
         }
         let most_memory = session.local.config.merge_memory_bytes.min(session.memory() / 2);

@@ -62,6 +62,7 @@ impl Coverage {
     /// The gaps that the catalog already knows of, and those that it knew of at the first page.
     pub fn new(selection: &Selection, cursor: Option<&Cursor>) -> Self {
         let mut coverage = Self::default();
+        let newest = cursor.and_then(|it| it.sources?.newest_if_all_in(selection.sources.keys()));
         for state in selection.unusual_sources() {
             let (id, source) = (state.source.id, &selection.sources[&state.source.id]);
             if let Some((time, reason)) = state.gap() {
@@ -79,7 +80,7 @@ impl Coverage {
                 coverage.add_gap(id, source.time, DIVIDING);
             }
             // A source that was split off since may be reading its parent's old files.
-            let is_newer = cursor.and_then(|it| it.newest_source).is_some_and(|newest| id > newest);
+            let is_newer = newest.is_some_and(|newest| id > newest);
             if !is_newer || state.source.settings.split_from.is_some() {
                 let unread = selection.snapshot.unbackfilled(&state.source);
                 coverage.add_gap(id, unread.intersect(source.time), BACKFILL);

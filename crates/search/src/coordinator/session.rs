@@ -129,7 +129,7 @@ impl<'a> Session<'a> {
             last,
             carried: Default::default(),
             given: 0,
-            newest_source: None,
+            sources: None,
         });
         let rest = cursor.into_iter().fold(Question::clone(self.question), Question::after);
         let gather = Gather::new(self.local, &Arc::new(rest), snapshot)?;
