@@ -337,9 +337,9 @@ impl Gather {
             _ => self.lookups.bound().map(|bound| bound.time),
         };
         let at_most: u64 = lookups.iter().chain(&reads).map(|piece| piece.most_scanned_bytes(true)).sum();
-        // Workers then hand back the blocks that they find, and so try none of a source that has been given up.
+        // Workers then hand back the blocks that they find, and so try none that has been given up.
         self.terms.is_near_scan_limit = self.flights.occupancy().most_scanned_bytes + at_most > within_limit
-            || self.outages.has_given_up_a_source();
+            || self.outages.doubts_a_source();
         self.launch_lookups(lookups);
         self.launch(reads, false);
         Ok(())

@@ -526,6 +526,19 @@ async fn a_log_whose_reads_hang_costs_only_its_own_lines() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_large_log_whose_reads_hang_does_not_have_its_source_given_up() {
+    let mut rig = Rig::with_own_reads(2).await;
+    let older = (1..30).map(|n| file(2 * n, 2, 0..1000));
+    rig.publish(vec![older.chain([in_time_order(file(0, 40_000, 1000..9000))]).collect()]).await;
+    sleep(Duration::from_secs(1)).await;
+    rig.faulty.set_faults(Faults { broken: hanging("00000.log"), ..Faults::s3() });
+    for limit in [None, Some(100)] {
+        let answer = rig.search(SearchRequest { limit, ..request(BUSY) }).await;
+        assert_eq!(answer.lines, scan(&rig.entries, |it| it.address == BUSY && it.file != "00000.log"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_source_whose_store_is_down_is_given_up_alone() {
     for (seconds, limit) in [(0, None), (0, Some(100)), (3_600, None), (3_600, Some(100))] {
         let mut rig = Rig::with_own_reads(2).await;
