@@ -87,22 +87,16 @@ async fn try_all(
     let failures: Vec<_> = stream::iter(first_bytes).buffered(FILES_AT_ONCE).collect().await;
     let try_the_rest = async |(file, first_byte): (&Admitted, Result<(), Failed>)| {
         let is_due = is_store_up && file.leased.troubles % TRIES_PER_WHOLE_READ == TROUBLES_UNTIL_FAILED;
-        if first_byte.is_err() || !is_due {
-            return first_byte.err();
-        }
         let ranges = stream::iter(ranges_of(file.item.file.version.size));
-        ranges
-            .map(|it| try_range(logs, file, it, patience))
-            .buffered(RANGES_AT_ONCE)
-            .try_collect::<()>()
-            .await
-            .err()
+        let rest = ranges.map(|it| try_range(logs, file, it, patience)).buffered(RANGES_AT_ONCE);
+        let failure = if first_byte.is_ok() && is_due { rest.try_collect().await } else { first_byte }.err();
+        // Whatever the store says of the file itself, as that it is denied, is left for the usual read to find.
+        failure.filter(|it| matches!(it.error, ReadError::Unavailable(_)))
     };
     let rests = Vec::from_iter(files.iter().zip(failures).map(try_the_rest));
     stream::iter(rests).buffered(WHOLE_FILES_AT_ONCE).collect().await
 }
 
-/// Whatever the store says of the file itself, as that it is denied, is left for the usual read to find.
 async fn try_range(
     logs: &Reader,
     file: &Admitted,
@@ -119,8 +113,5 @@ async fn try_range(
         }
     };
     let was_tried = !patience.has_run_out();
-    match patience.read(range.clone(), read).await {
-        Err(error @ ReadError::Unavailable(_)) => Err(Failed { range, error, was_tried }),
-        _ => Ok(()),
-    }
+    patience.read(range.clone(), read).await.map(drop).map_err(|error| Failed { range, error, was_tried })
 }

@@ -38,6 +38,11 @@ pub async fn last_resort(world: &Arc<World>, name: &str) -> Result<Arc<Machine>>
     sleep(ALERT_LIMIT).await;
     world.boot("spare".into());
     sleep(NEWS_LIMIT).await;
+    // The last to be booted may all have been of an earlier release, which is refused.
+    for number in (1..).take_while(|_| world.alive().len() < 2) {
+        world.boot(format!("spare{number}"));
+        sleep(NEWS_LIMIT).await;
+    }
     let machines = world.alive();
     machines.iter().for_each(|machine| panics::doom(&machine.address, name, 0));
     sleep(NEWS_LIMIT).await;
