@@ -83,6 +83,8 @@ pub(super) struct Reconciler {
     /// An entry has a version's ID, which may be before a listing has stored that its bucket keeps them.
     has_seen_ids: AtomicBool,
     absences: Mutex<Absences>,
+    /// When that was last asked. All slow requests share the answer, or a slow store would get many more.
+    others_served: tokio::sync::Mutex<Option<(Instant, bool)>>,
     mapped: Arc<MappedLogs>,
     blob_looks: growing_blobs::Looks,
     views: Arc<Views>,
@@ -172,6 +174,7 @@ impl Reconciler {
             terms,
             has_seen_ids: false.into(),
             absences: Mutex::new(Absences::new(patience)),
+            others_served: Default::default(),
             stalls,
         })
     }
@@ -504,13 +507,10 @@ impl Reconciler {
     }
 
     async fn current_version(&self, key: String) -> Result<Option<ListedFile>, String> {
-        let mut asking = Box::pin(self.file(&key));
-        let head = match timeout(HEAD_PATIENCE, &mut asking).await {
-            Ok(head) => head,
-            Err(_) if others_are_served(&self.node, &self.reader, self.source.id, &key).await => {
-                Err(ReadError::Unavailable(SILENT.into()))
-            }
-            Err(_) => asking.await,
+        let head = tokio::select! {
+            biased;
+            head = self.file(&key) => head,
+            true = self.is_overtaken(&key) => Err(ReadError::Unavailable(SILENT.into())),
         };
         match head {
             // The fault may be this object's own, which must not fail those that are looked at with it.
@@ -527,6 +527,24 @@ impl Reconciler {
                 file
             })),
             other => other.map_err(text),
+        }
+    }
+
+    /// Takes as long as a request for the key may, and says whether other files are then served.
+    async fn is_overtaken(&self, key: &str) -> bool {
+        let began = Instant::now();
+        tokio::time::sleep(HEAD_PATIENCE).await;
+        let mut last = self.others_served.lock().await;
+        match *last {
+            Some((asked, are_served)) if asked > began => are_served,
+            _ => {
+                let asked = Instant::now();
+                last.insert((
+                    asked,
+                    Box::pin(others_are_served(&self.node, &self.reader, self.source.id, key)).await,
+                ))
+                .1
+            }
         }
     }
 

@@ -163,6 +163,44 @@ async fn a_node_without_peers_gives_a_new_source_the_lag_of_its_age() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_takeover_does_not_ask_a_store_that_hangs_about_ever_more_files() {
+    let mut cluster = only_discovering(1).await;
+    cluster.add_source().await;
+    for number in 0..15_000 {
+        cluster.put(&number.to_string(), "x\n").await;
+    }
+    eventually(async || cluster.node().indexer.status().await.files_pending() == 15_000).await;
+    sleep(Duration::from_secs(30)).await;
+    cluster.kill(0);
+    // So that no listing gets to them first.
+    for number in 0..15_000 {
+        cluster.bucket.delete(&format!("logs/{number}").into()).await.unwrap();
+    }
+    cluster.add_node(|config| config.threads = 0).await;
+    let (logs, after) = (&cluster.node().logs, Duration::from_hours(1));
+    logs.set_faults(Faults {
+        broken: Some(Broken { verb: Verb::Get, keys: "", after }),
+        ..Faults::default()
+    });
+    eventually(async || logs.gets() > 30).await;
+    sleep(Duration::from_secs(15)).await;
+    assert!(logs.gets() < 300, "{}", logs.gets());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_announced_file_whose_head_fails_or_hangs_is_taken_as_it_is_listed() {
+    for after in [Duration::ZERO, Duration::from_hours(1)] {
+        let cluster = only_discovering(1).await;
+        cluster.add_source().await;
+        let broken = Some(Broken { verb: Verb::Get, keys: "bad", after });
+        cluster.node().logs.set_faults(Faults { broken, ..Faults::default() });
+        cluster.put("bad", "x\n").await;
+        let notified = cluster.node().indexer.notify(br#"{"s3Bucket":"bucket","s3ObjectKey":["logs/bad"]}"#);
+        tokio::time::timeout(Duration::from_secs(15), notified).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_noted_file_whose_reads_hang_does_not_keep_its_source_from_being_listed() {
     let mut cluster = only_discovering(1).await;
     cluster.add_source().await;
