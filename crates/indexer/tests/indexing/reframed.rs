@@ -6,7 +6,7 @@ use serde_json::json;
 use spoor_catalog::{FIFTH, SIXTH};
 use spoor_model::{CopyPolicy, LineEnd, ReadSettings, SourceSettings};
 
-use crate::cluster::{Cluster, LOGS};
+use crate::cluster::{Cluster, LOGS, eventually};
 use crate::format_5::in_format;
 use crate::shown::shown;
 use crate::surveys::{skip_last_pass, upgrade};
@@ -141,6 +141,28 @@ async fn the_match_of_lines_that_were_one_record_passes_to_the_first_that_matche
     let line = |(second, word)| format!("2026-03-01T10:00:0{second}Z {word}\r");
     let lines = String::from_iter((1..).zip(["fine", "evil", "evil", "fine", "evil"]).map(line));
     assert_eq!(alerts_of_an_upgrade(format!("2026-03-01T10:00:00Z opened\n{lines}\n")).await, [4, 6]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_of_them_is_counted_once_whatever_group_the_joined_record_had() {
+    for (first, second) in [("user=ann", "user=ann"), ("user=ann by ssh", "by ssh user=ann again")] {
+        let mut cluster = in_format(FIFTH).await;
+        let rule = |least| {
+            format!("id: r{least}\nwindow: 1m\nquery: 'evil | count by user | where count >= {least}'\n")
+        };
+        let file = spoor_alerts::RuleFile { name: String::new(), text: [3, 4].map(rule).join("---\n") };
+        cluster.node().alerts.rules().add(vec![file]).await.unwrap();
+        cluster.add_source().await;
+        let line = |second, text| format!("2026-03-01T10:00:0{second}Z {text}\r");
+        let lines = line(1, format!("evil {first}"))
+            + &line(2, format!("evil {second}"))
+            + &line(3, "idle".into()).repeat(10);
+        cluster.put("a.log", format!("2026-03-01T10:00:00Z evil user=ann\n{lines}\n")).await;
+        cluster.settle().await;
+        upgrade(&mut cluster).await;
+        eventually(async || cluster.node().alerts.status().await.unwrap().counting.backlog == 0).await;
+        assert_eq!(Vec::from_iter(cluster.alerts().await.into_iter().map(|it| it.2)), [true], "{first}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
