@@ -45,7 +45,10 @@ impl Counter<'_> {
             if of_batch.iter().any(|section| section.label.has_tallies) {
                 self.assign(ledger.snapshot()).await?;
             }
-            if counts && self.assignment.period.end.is_some_and(|end| end.batch < batch.position) {
+            // A replay may have to go past the end: a batch that came during the save was counted before that was known.
+            if replay_through.is_none()
+                && self.assignment.period.end.is_some_and(|end| end.batch < batch.position)
+            {
                 break;
             }
             // A replay judges the one kind of batch again and not the other, so no round has both.

@@ -179,6 +179,30 @@ async fn a_held_verdict_outlasts_a_slow_save_during_which_a_match_is_counted() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_rebuild_ends_although_it_had_counted_past_a_slow_save() {
+    let waiting = count("< 3").replace("id: r", "---\nid: waiting");
+    for files in [2, 4, 8, 12, 16, 20] {
+        let mut rig = Rig::new(&(count(">= 3") + &waiting)).await;
+        rig.land(&a("quiet", [0])).await;
+        let other = rig.cluster.start("b").await;
+        other.catalog.leave().await;
+        seconds(30.0).await;
+        rig.cluster.network.set_lag("b", Duration::from_secs(1));
+        let land = async {
+            for file in 0..files {
+                rig.node.land(&format!("loud{file}.json"), &a(&format!("loud{file}"), 0..3)).await;
+                seconds(0.2).await;
+            }
+            rig.stop().await;
+        };
+        tokio::join!(other.alerts.rules().remove(["waiting".to_owned()]), land).0.unwrap();
+        rig.lose_windows().await;
+        rig.land(&a("later", 0..3)).await;
+        assert_eq!(rig.outcome().await.len(), files + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_held_window_pages_once_after_an_edit_of_its_query() {
     let rule = count("< 3");
     for edit in [rule.replace("a=true", "a=true user=*"), rule.replace("a=true", "a=true OR b=true")] {

@@ -178,7 +178,7 @@ async fn a_burst_that_another_reading_has_muted_still_reaches_a_correlation() {
 
 #[tokio::test(start_paused = true)]
 async fn so_does_one_in_two_spellings_after_an_earlier_file_has_alerted_under_another_reading() {
-    let bursts = "id: burst\nwindow: 10s\nquery: 'a=true | count by user | where count >= 2'\n---\n\
+    let bursts = "id: burst\nwindow: 10s\nquery: 'a=true | count by user | where count = 2'\n---\n\
         id: r\ncorrelation: {type: event_count, rules: [burst], group-by: [user], timespan: 10m, generate: true, \
         condition: {gte: 2}}";
     let sent = |second, outer, inner| relayed(inner, second, 1).replace("relay", outer);
@@ -190,6 +190,7 @@ async fn so_does_one_in_two_spellings_after_an_earlier_file_has_alerted_under_an
             sent(100, "r", "ann") + &sent(101, "s", "ann"),
         ] {
             rig.land(&text).await;
+            crate::fixture::seconds(600.0).await;
             rig.suffer(fault).await;
         }
         assert_eq!(rig.outcome().await, ["ann 2"], "{fault}");
