@@ -68,13 +68,12 @@ impl Hunter<'_> {
     }
 
     async fn hunt(self, name: &str) -> Result<()> {
-        let catalog = &self.backend.catalog;
+        let Backend { catalog, environment, .. } = self.backend;
         let snapshot = catalog.latest();
         let (Some(list), progress) = (List::find(&snapshot, name)?, Progress::of(&snapshot, name)?) else {
             return Ok(());
         };
-        let schedule =
-            || Schedule { list: &list, first_pause: self.limits.patience, now: self.backend.shared_time() };
+        let schedule = || Schedule { list: &list, first_pause: self.limits.patience, now: environment.now() };
         let Some(task) = schedule().next(&progress) else { return Ok(()) };
         let read = async {
             let _pin = catalog.pin(&snapshot);
