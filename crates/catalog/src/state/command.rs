@@ -267,6 +267,9 @@ pub enum Amend {
     MarkMisread,
     /// From format 7 on. Its store gives the same write this date now. Sets [`FileFacts::dated_again`].
     Redate(spoor_model::Timestamp),
+    /// From format 7 on. As `Forget`, for a version that could not be fetched and is excluded for now. It leaves no verdict, so a
+    /// bucket that keeps the version still owes it.
+    PutOff,
 }
 
 impl FileEntry {

@@ -659,7 +659,7 @@ impl Reconciler {
             amendments.extend(
                 change
                     .filter(|change| !is_only_unseen(change))
-                    .map(|change| (entry.amend(change), needs_proof)),
+                    .map(|change| (entry.amend(self.unless_owed(change, &entry)), needs_proof)),
             );
             match (pair, takers.find(entry.name())) {
                 (Some((_, found)), _) => *found = Some(entry),
@@ -679,6 +679,21 @@ impl Reconciler {
         self.let_go(&ledger, given_up).await?;
         pairs.extend(self.still_there(excluded).await?);
         Ok(pairs)
+    }
+
+    /// Excluding a version that could not be fetched ends its gap. If its bucket keeps it, it is owed again once that is undone.
+    fn unless_owed(&self, change: Amend, entry: &FileEntry) -> Amend {
+        let is_kept = || {
+            KeptVersions::of(&self.node, &self.source)
+                .is_some_and(|it| it.is_on() || entry.file.version.id.is_some())
+        };
+        let is_put_off = change == Amend::Forget
+            && entry.is_unread()
+            && entry.outcome.failure().is_some_and(FileFailure::is_unfetched)
+            && self.lister.excludes(entry.name())
+            && self.node.catalog.format() >= SEVENTH
+            && is_kept();
+        if is_put_off { Amend::PutOff } else { change }
     }
 
     /// Of files that no listing shows. Only reading one that has changed tells whether it still has the entry's text.

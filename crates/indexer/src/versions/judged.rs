@@ -1,8 +1,8 @@
 //! Asks the ledger which versions it has judged. The catalog leaves [clues](Clue::of_bytes) of each whose entry ends.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use spoor_catalog::{CatalogError, Clue, FileEntry, Ledger};
-use spoor_model::{FileRef, FileVersion, SourceId, Timestamp};
+use spoor_catalog::{CatalogError, Clue, FileEntry, FileOutcome, Ledger};
+use spoor_model::{FileRef, FileVersion, SourceId, Tag, Timestamp};
 
 use super::kept::KeptVersions;
 use super::owed::Judged;
@@ -23,7 +23,9 @@ pub(crate) async fn was_read(ledger: &Ledger, object: &FileRef) -> Result<bool, 
 }
 
 fn was_fetched(entry: &FileEntry) -> bool {
-    !was_unreadable(entry) || entry.records() > 0 || entry.facts.dismissed || entry.facts.digest.is_some()
+    let is_put_off = entry.outcome == FileOutcome::Forgotten && entry.file.version.etag == Tag::Unknown;
+    let was_tried = !was_unreadable(entry) || entry.records() > 0 || entry.facts.dismissed;
+    !is_put_off && (was_tried || entry.facts.digest.is_some())
 }
 
 /// The key in its own source, and in those that may have had it before.

@@ -116,7 +116,8 @@ impl Draft<'_> {
             (self.source(source)?.expired_by(), Vec::new(), Vec::new());
         let mut clues = Vec::new();
         for (Amendment { id, change, .. }, entry) in files.iter().zip(entries) {
-            let Some(old) = entry.filter(|entry| entry.file.id == *id && self.amended.insert((source, *id)))
+            let Some(mut old) =
+                entry.filter(|entry| entry.file.id == *id && self.amended.insert((source, *id)))
             else {
                 continue;
             };
@@ -128,7 +129,7 @@ impl Draft<'_> {
                 let lacks = state.lacks_lines_of(&old) || (awaits_fetch && state.may_have_misdated(&old));
                 new.set_lacks_expired_lines(!new.facts.gone && lacks);
             }
-            require(*change != Amend::Forget || old.records() == 0, DROPS_A_LINE)?;
+            require(!matches!(change, Amend::Forget | Amend::PutOff) || old.records() == 0, DROPS_A_LINE)?;
             if let (Amend::Retag { .. } | Amend::Adopt, Some(new)) = (change, &new) {
                 let inode = Clue::of_inode(&new.file.version.etag);
                 clues.extend(inode.map(|hash| (new.file.clone(), new.stream_id(), hash)));
@@ -149,6 +150,8 @@ impl Draft<'_> {
             if new.as_ref() != Some(&old) {
                 let forgets = matches!(change, Amend::Forget | Amend::ForgetIfGone);
                 forgotten.extend(forgets.then(|| old.clone()));
+                // A verdict is known by its version's ID.
+                old.file.version.id.take_if(|_| *change == Amend::PutOff);
                 replaced.push((Some(old), new));
             }
         }
@@ -287,6 +290,11 @@ fn amended(mut entry: FileEntry, change: &Amend, retained_from: Timestamp, seq: 
             return None;
         }
         Amend::Forget => entry = memory(entry, FileOutcome::Forgotten),
+        Amend::PutOff => {
+            entry = amended(entry, &Amend::Forget, retained_from, seq)?;
+            entry.file.version =
+                spoor_model::FileVersion::new(spoor_model::Tag::Unknown, 0, Timestamp::default());
+        }
         Amend::Adopt => entry.adopt_undecoded(),
         Amend::Keep { .. } | Amend::Expire | Amend::ForgetIfGone => {}
     }

@@ -167,7 +167,7 @@ async fn play(seed: u64, keeps_versions: bool) {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs SPOOR_TEST_MINIO"]
 async fn no_history_loses_a_line_where_versions_are_kept_on_minio() {
-    play(1, true).await;
+    play(22, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

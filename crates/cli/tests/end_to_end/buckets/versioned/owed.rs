@@ -223,6 +223,19 @@ async fn a_compressed_log_that_grows_and_is_moved_while_all_reads_are_denied_lea
     assert_eq!(lines_once_whole(&reader.user).await, 8);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_denied_version_is_owed_again_once_its_key_is_no_longer_excluded_on_minio() {
+    for denied in [READS, Some("/logs/app/")] {
+        let reader = Reader::of(0..10).await;
+        reader.denied.send_replace(denied);
+        reader.miss(&[10..20, 20..30], false).await;
+        reader.miss(&[30..40, 40..50], false).await;
+        reader.denied.send_replace(None);
+        assert_eq!(lines_once_whole(&reader.user).await, 50, "{denied:?}");
+    }
+}
+
 /// Without its delete marker, nothing shows that the key's first text was moved.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: docs/known-issues.md describes it"]
