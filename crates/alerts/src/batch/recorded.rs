@@ -10,7 +10,7 @@ use spoor_catalog::AlertPosition;
 use spoor_model::{ObjectId, ObjectKind, Timestamp};
 use spoor_rules::Tally;
 
-use super::reframed::{Holder, MatchedTexts};
+use super::reframed::{Holder, MatchedTexts, SharedTexts};
 use super::salvage::Salvage;
 use super::trace::{MatchedText, Trace, Traces, each_section, unless_damaged};
 use super::{Entry, READ_AHEAD, RuleKey, Section};
@@ -103,6 +103,7 @@ pub struct Recorded {
     lengths: HashMap<MatchedText, usize>,
     /// By rule, if records may have been reframed.
     texts: HashMap<String, MatchedTexts>,
+    shared_texts: SharedTexts,
     /// Likewise, the places that each was counted in.
     places: HashSet<(MatchedText, u64)>,
     /// Likewise, those that have expired.
@@ -340,7 +341,11 @@ impl Recorded {
         self.add_trace(batch, &trace, lineage);
         if lineage.is_reframed {
             self.places.extend(entry.tallies.iter().filter_map(|it| Some((trace.text, it.place()?))));
-            self.texts.entry(entry.counted.subject(rule).into_owned()).or_default().add_as(trace.text, text);
+            self.texts.entry(entry.counted.subject(rule).into_owned()).or_default().add_as(
+                trace.text,
+                text,
+                &mut self.shared_texts,
+            );
         }
     }
 

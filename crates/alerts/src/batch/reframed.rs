@@ -27,13 +27,27 @@ pub(super) enum Holder {
 pub(crate) struct MatchedTexts {
     whole: HashMap<Arc<str>, MatchedText>,
     /// What no change of encoding changes of them.
-    in_ascii: HashSet<String>,
+    in_ascii: HashSet<Arc<str>>,
     /// Of those that have several.
-    lines: HashMap<Box<str>, MatchedText>,
+    lines: HashMap<Arc<str>, MatchedText>,
     /// Those that a larger record could hold, sorted.
     elements: OnceLock<Vec<Arc<str>>>,
     /// Where each sign that has begun a record stands in them.
     starts: Mutex<HashMap<char, Starts>>,
+}
+
+/// Holds each text once, however many rules and indicators it has matched.
+#[derive(Debug, Default)]
+pub(super) struct SharedTexts(HashSet<Arc<str>>);
+
+impl SharedTexts {
+    fn share(&mut self, text: &str) -> Arc<str> {
+        self.0.get(text).cloned().unwrap_or_else(|| {
+            let new = Arc::<str>::from(text);
+            self.0.insert(new.clone());
+            new
+        })
+    }
 }
 
 fn lines_of(text: &str) -> impl Iterator<Item = &str> {
@@ -51,15 +65,15 @@ fn ascii_part(text: &str) -> Option<String> {
 
 impl MatchedTexts {
     pub fn add(&mut self, text: &str) {
-        self.add_as(MatchedText::of("", text), text);
+        self.add_as(MatchedText::of("", text), text, &mut SharedTexts::default());
     }
 
-    pub(super) fn add_as(&mut self, hash: MatchedText, text: &str) {
+    pub(super) fn add_as(&mut self, hash: MatchedText, text: &str, shared: &mut SharedTexts) {
         let text = text.trim();
-        self.whole.insert(text.into(), hash);
-        self.in_ascii.extend(ascii_part(text));
+        self.whole.insert(shared.share(text), hash);
+        self.in_ascii.extend(ascii_part(text).map(|it| shared.share(&it)));
         if text.contains(LINE_ENDS) {
-            self.lines.extend(lines_of(text).map(|line| (line.into(), hash)));
+            self.lines.extend(lines_of(text).map(|line| (shared.share(line), hash)));
         }
     }
 
@@ -80,7 +94,7 @@ impl MatchedTexts {
     pub(super) fn has_some_of(&self, record: &str) -> bool {
         let record = record.trim();
         [record].into_iter().chain(lines_of(record)).any(|line| self.whole.contains_key(line))
-            || ascii_part(record).is_some_and(|it| self.in_ascii.contains(&it))
+            || ascii_part(record).is_some_and(|it| self.in_ascii.contains(&*it))
             || self.has_element_of(record)
     }
 
@@ -121,6 +135,14 @@ impl MatchedTexts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_text_that_many_rules_matched_is_held_once() {
+        let (mut shared, mut rules) = (SharedTexts::default(), [(); 9].map(|()| MatchedTexts::default()));
+        rules.iter_mut().for_each(|it| it.add_as(MatchedText::of("", "x"), "é one\ntwo", &mut shared));
+        let held = rules.iter().flat_map(|it| it.whole.keys().chain(&it.in_ascii).chain(it.lines.keys()));
+        assert_eq!(HashSet::from_iter(held.map(|it| it.as_ptr())).len(), 4);
+    }
 
     #[test]
     fn a_page_read_as_text_is_known_by_an_element_that_matched() {
