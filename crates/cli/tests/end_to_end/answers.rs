@@ -100,12 +100,12 @@ async fn a_rule_s_test_reads_the_hidden_logs_that_a_source_does() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_later_page_names_a_gap_that_has_ended_since_the_first() {
-    let user = user().await;
-    let broken = user.write("broken", [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 0xff, 0xff, 0xff, 0xff]);
-    let landed = std::time::UNIX_EPOCH + std::time::Duration::from_secs(1_700_000_000);
-    std::fs::File::open(&broken).unwrap().set_modified(landed).unwrap();
-    std::fs::rename(broken, user.path("logs/old.gz")).unwrap();
-    user.cluster.wait_until_indexed().await.unwrap();
+    // A failed file's gap ends 26 hours after it landed, and the first page must lie beyond that.
+    let (user, later) = (User::new().await, jiff::Timestamp::now() + jiff::SignedDuration::from_hours(72));
+    let line =
+        |n| format!("{{\"time\":\"{}\",\"act\":\"wipe\"}}\n", later + jiff::SignedDuration::from_secs(n));
+    user.land("a.json", String::from_iter((1..5).map(line))).await;
+    user.land("old.gz", [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 3, 0xff, 0xff, 0xff, 0xff]).await;
     let first = summary(&user, &["search", "wipe", "--limit=2"]).await;
     assert!(first["uncovered"].as_array().unwrap().iter().all(|gap| gap["reason"] == "limit"), "{first}");
     user.land("old.gz", "2023-01-01T00:00:00Z wipe\n").await;
