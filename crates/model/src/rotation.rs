@@ -81,7 +81,16 @@ pub fn previous_generation(key: &str) -> Option<String> {
     Some(format!("{log}.{}", number.checked_sub(1)?))
 }
 
-/// Each of those also in the folder above, from which logrotate's `olddir` takes it.
+/// Every name that a numbered file may have had on its way to this one, compressed or not.
+pub fn earlier_generations(key: &str) -> Vec<String> {
+    let Some((log, last)) = generation(key).filter(|(_, number)| *number < GENERATIONS_MAX) else {
+        return Vec::new();
+    };
+    let ending = &key[uncompressed(key).len()..];
+    (0..=last).flat_map(|number| [format!("{log}.{number}"), format!("{log}.{number}{ending}")]).collect()
+}
+
+/// Its former names, each also in the folder above, from which logrotate's `olddir` takes it.
 pub fn earlier_keys(key: &str) -> Vec<String> {
     let with_above = |key: String| {
         let above = key.rsplit_once('/').map(|(folder, name)| match folder.rsplit_once('/') {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use spoor_catalog::{FileEntry, Ledger, RecordedBatch, RegisterChange, RegisterUpdate, SIXTH, Snapshot};
-use spoor_model::rotation::former_names;
+use spoor_model::rotation::{earlier_generations, former_names};
 use spoor_model::{ObjectId, ObjectKind, SourceId, TimeRange};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -116,6 +116,8 @@ impl Dismissed {
         ledger: &Ledger,
         mut meet: impl FnMut(&RecordedBatch, (SourceId, &str), Entry),
     ) -> Result<()> {
+        // A period may have been searched between two rotations. Other alerts under such a name are a namesake's.
+        let on_the_way = BTreeSet::from_iter(self.names.iter().flat_map(|it| earlier_generations(it)));
         for object in ledger.all_alert_batches_of(self.batches.clone()).await? {
             let Some(batch) = ledger.alert_batch_of(object).await? else { continue };
             let has_outside_names = self.names.iter().any(|name| Lineage::name_in("", name) == *name);
@@ -125,20 +127,22 @@ impl Dismissed {
                 if label != self.source && !has_outside_names && label != SEVERAL_SOURCES {
                     continue;
                 }
-                let is_named = |source: &String, file: &String| {
+                let is_named = |source: &String, file: &String, may_be_scheduled: bool| {
                     let is_own = source_of(ledger.snapshot(), (label, source)) == self.source;
-                    is_own && self.names.contains(file)
+                    is_own && (self.names.contains(file) || may_be_scheduled && on_the_way.contains(file))
                         || self.names.contains(&Lineage::name_in(source, file))
                 };
                 // Most of the periods' batches have only other files, which the catalog can tell without a read.
                 let remains = appendix.remains(&backend.without_waiting(), at.place.section).await?;
-                if remains.is_some_and(|it| !it.files().any(|(source, file)| is_named(source, file))) {
+                if remains.is_some_and(|it| !it.files().any(|(source, file)| is_named(source, file, true))) {
                     continue;
                 }
                 let Some(Section { source, entries, .. }) = unless_damaged(at.read(backend).await)? else {
                     continue;
                 };
-                let named = entries.into_iter().filter(|it| it.raw != ERASED && is_named(&source, &it.file));
+                let named = entries.into_iter().filter(|it| {
+                    it.raw != ERASED && is_named(&source, &it.file, it.counted.period().is_some())
+                });
                 named.for_each(|entry| meet(&batch, (label, &source), entry));
             }
         }

@@ -257,6 +257,24 @@ async fn known_issue_an_erased_line_leaves_the_alerts_of_a_scheduled_rule_that_w
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_line_is_erased_whose_log_was_rotated_before_and_after_its_scheduled_alert() {
+    let (user, lines) = (User::new().await, recent_lines("hunter2"));
+    let rotate = async |from: &str, to: &str| {
+        std::fs::rename(user.path("logs").join(from), user.path("logs").join(to)).unwrap();
+        user.cluster.wait_until_indexed().await.unwrap();
+    };
+    user.land("app.log", lines.concat()).await;
+    rotate("app.log", "app.log.1").await;
+    user.add_rules(TIMED).await;
+    assert_eq!(user.alerts("timed", 1).await[0]["file"], "app.log.1");
+    rotate("app.log.1", "app.log.2").await;
+    user.land("app.log.2", lines.concat().replace(&lines[1], "")).await;
+    user.ok(&["source", "dismiss", "logs", "app.log.2"]).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    eventually("the erasure", async || user.alerts("timed", 1).await[0]["raw"] == "(erased)").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_line_that_only_a_scheduled_rule_matched_is_erased_after_a_rotation_and_without_a_copy() {
     for (first, last) in [("app.log", "app.log.1"), ("app.gz", "app.gz")] {
         let user = User::new().await;
