@@ -214,6 +214,10 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [upgrade-from-format-6](upgrade-from-format-6.md) | Fixtures that do not age, mixed clusters with the real 0.5.0, and what the upgrade fetches |
 | [second-reading-of-format-7](second-reading-of-format-7.md) | Whether the tests and judges that changed after 0.5.0 are as strict |
 | [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md) | The promise check on the work for the large estate, and the tests whose demands changed |
+| [a-line-once-in-its-batch](a-line-once-in-its-batch.md), [what-bounds-memory](what-bounds-memory.md) | Why long lines lie in pages; what bounds each queue, cache and route |
+| [faults-of-one-file](faults-of-one-file.md), [what-ends-each-wait](what-ends-each-wait.md) | Whose fault a failed read is; what ends each wait |
+| [matches-read-again](matches-read-again.md) | How counting takes lost matches, and those of a new reading |
+| [what-a-backups-place-keeps](what-a-backups-place-keeps.md) | Holds, the way back from an upgrade, and many changes of leader |
 | [cost-of-format-7](cost-of-format-7.md) | What the fixes cost at the peak |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |
