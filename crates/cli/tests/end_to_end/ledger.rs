@@ -25,8 +25,22 @@ struct Site {
 
 impl Site {
     async fn new() -> Self {
+        Self::with_old_objects(&[]).await
+    }
+
+    /// Each landed so many days ago. No local file can be made to have done that.
+    async fn with_old_objects(objects: &[(&str, &[u8], u32)]) -> Self {
         let scratch = tempfile::tempdir().unwrap();
-        let args = Args::local(scratch.path().join("store"));
+        let old = scratch.path().join("old");
+        std::fs::create_dir(&old).unwrap();
+        for (key, bytes, days) in objects {
+            std::fs::write(old.join(key), bytes).unwrap();
+            std::fs::File::open(old.join(key))
+                .unwrap()
+                .set_modified(SystemTime::now() - DAY * *days)
+                .unwrap();
+        }
+        let args = Args { preload: vec![("logs".into(), old)], ..Args::local(scratch.path().join("store")) };
         let server = Server::start(args).await.unwrap();
         let cluster = start_cluster(scratch.path(), Some(server.endpoint()), 1, 1_000).await;
         cluster.add_source("logs", "s3://logs").await.unwrap();
@@ -181,18 +195,16 @@ async fn a_dismissed_local_file_stays_dismissed_when_delivered_again() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_gap_of_a_failed_or_cut_file_ends_26_hours_after_it_landed() {
-    let (user, now) = (User::new().await, SystemClock.now());
+    let now = SystemClock.now();
     let mut gzip = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::none());
     gzip.write_all(line(now.minus(DAY * 11), "early").repeat(100).as_bytes()).unwrap();
     let whole = gzip.finish().unwrap();
-    for (key, bytes, days) in
-        [("cut.gz", &whole[..whole.len() / 2], 10), ("table.parquet", b"PAR1\x15\x04\x15\0\0\0\0PAR1", 3)]
-    {
-        let draft = user.write("dated", bytes);
-        std::fs::File::open(&draft).unwrap().set_modified(SystemTime::now() - DAY * days).unwrap();
-        std::fs::rename(draft, user.path("logs").join(key)).unwrap();
-    }
-    user.land("sound.log", line(now, "fine")).await;
+    let old =
+        [("cut.gz", &whole[..whole.len() / 2], 10), ("table.parquet", b"PAR1\x15\x04\x15\0\0\0\0PAR1", 3)];
+    let site = Site::with_old_objects(&old).await;
+    let user = &site.user;
+    site.put("sound.log", line(now, "fine")).await;
+    user.settled().await;
     assert_eq!(user.search(&["fine", "--since=45h"]).await.len(), 1);
     assert_eq!(user.gaps(&["fine", "--since=47h"]).await.len(), 1);
 
