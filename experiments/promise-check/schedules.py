@@ -401,16 +401,25 @@ def missing_rows(record: Record) -> Iterator[str]:
         for end, rows in rows_by_period(name, record).items():
             *_, last = verdicts(rule, end, record.files)
             missed = {json.loads(row).get(rule.key) for row in last} - {row.get(rule.key) for row in rows}
-            if missed and end <= record.through:
+            if missed:
                 yield f"P190, P191: {name} at {end} has no alert for {rule.key} {sorted(missed)}"
 
 
 def judge_periods(name: str, rule: Rule, record: Record) -> Iterator[str]:
+    for alert in record.alerts:
+        if alert["rule"] == name and seconds(alert["period"]["to"]) % 1:
+            yield f"P190: {name} has no period that ends at {alert['period']['to']}"
     for end, rows in rows_by_period(name, record).items():
         if end % rule.every or end < record.saved[0] - 1:
             yield f"P190: {name} has no period that ends at {end}"
-        if wrong := set(canonical(rows)).difference(*verdicts(rule, end, record.files)):
+        answers = list(verdicts(rule, end, record.files))
+        if wrong := set(canonical(rows)).difference(*answers):
             yield f"P190, P191: {name} at {end} gave {sorted(wrong)}, which no answer has"
+        # Only a later search adds rows, so all that the first one owed come from one answer.
+        certain = set.intersection(*({json.loads(row).get(rule.key) for row in it} for it in answers))
+        first = set(canonical([row for row in rows if row.get(rule.key) in certain]))
+        if not any(first <= set(answer) for answer in answers):
+            yield f"P191: {name} at {end} mixes the rows of several answers: {sorted(first)}"
         if twice := [key for key, count in Counter(row.get(rule.key) for row in rows).items() if count > 1]:
             yield f"P190: {name} at {end} alerted twice for {rule.key} {twice}"
 

@@ -6,8 +6,8 @@
 
 **Cause.** Two shared lines were taken as evidence of a copy, whatever the new file's name.
 
-**Fix.** A file that lands after the source was added is a copy only under the old file's name. The two histories look alike, and this side misses no alert.
+**Fix.** A file that lands after the source was added is a copy only under the old file's name, or a rotated one. The two histories look alike, and this side misses no alert.
 
-**Test.** `another_hosts_equal_lines_count_after_their_source_is_added_again`. `a_line_that_lands_again_under_another_number_counts_once` had demanded the fault, and now lands its file again under the same name.
+**Test.** `another_hosts_equal_lines_count_after_their_source_is_added_again`. `a_line_that_lands_again_under_another_number_counts_once` had demanded the fault, and now lands its file again under a rotated name.
 
-**Cost.** A true copy that lands under another name after the source was added again is counted twice, unless the source has `--overwrites merge`. That includes a rotated name, since a match keeps only a hash of its file's key.
+**Cost.** A true copy that lands under an unrelated name after the source was added again is counted twice, unless the source has `--overwrites merge`. So is one whose lines were first counted under one rotated name and come back under another.

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use bigdecimal::BigDecimal;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use spoor_model::rotation::log_name;
 use spoor_model::{SourceId, Timestamp};
 use spoor_query::text::Number;
 
@@ -183,6 +184,12 @@ pub fn file_hash(source: SourceId, key: &str, generation: u32) -> u64 {
     (stable_hash(&key) << 32) | (stable_hash(&(source, key, generation)) >> 32)
 }
 
+/// Puts two bytes of the hash of its log's name in the lower half, if that is not the file's own. See [`Event::may_be_of_log`].
+pub fn with_log_name(file: u64, key: &str) -> u64 {
+    let log = log_name(key);
+    if log == key { file } else { file & !0xffff | stable_hash(&log.as_str()) & 0xffff }
+}
+
 /// Seven bytes, since an eighth would add eight to every match.
 pub fn text_hash(text: &str) -> [u8; 7] {
     let [hash @ .., _] = xxhash_rust::xxh3::xxh3_64(text.as_bytes()).to_le_bytes();
@@ -268,6 +275,11 @@ impl Event {
     /// A hash of its file's key.
     pub fn key(&self) -> u32 {
         (self.file >> 32) as u32
+    }
+
+    /// Whether its file has the key that the other's had, or a name that rotation makes of that.
+    pub fn may_be_of_log(&self, other: &Self) -> bool {
+        self.key() == other.key() || self.file as u16 == other.key() as u16
     }
 
     pub fn number(&self) -> BigDecimal {

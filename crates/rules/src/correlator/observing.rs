@@ -3,7 +3,7 @@
 use spoor_model::{SourceId, Timestamp};
 
 use super::Correlator;
-use super::event::{Event, Kind, LinePlace, Progress, file_hash, text_hash};
+use super::event::{Event, Kind, LinePlace, Progress, file_hash, text_hash, with_log_name};
 use super::pending::Addition;
 use super::state::RuleState;
 use crate::counting::Reading;
@@ -44,14 +44,16 @@ impl Correlator {
     ) {
         let Observed { line, source, file, record, text, time, historical } = matched;
         self.newest_batch = self.newest_batch.max(line.batch);
+        let may_be_copy = !historical && self.sources.is_successor(source);
         for tally in tallies {
             if !self.scope.has(&tally.rule, &tally.group) || self.spared.contains(&tally.rule) {
                 continue;
             }
+            let hash = file_hash(source, file, tally.generation);
             let event = Event {
                 source: Some(source),
                 line,
-                file: file_hash(source, file, tally.generation),
+                file: if may_be_copy { with_log_name(hash, file) } else { hash },
                 text: text_hash(text),
                 record,
                 kind: Kind::of(historical),

@@ -133,6 +133,11 @@ impl Sources {
         }
     }
 
+    /// Whether it has taken the place of a removed one.
+    pub fn is_successor(&self, source: SourceId) -> bool {
+        self.removals.successions.range((source, SourceId(0))..).next().is_some_and(|it| it.0 == source)
+    }
+
     pub fn is_removed(&self, source: SourceId) -> bool {
         self.removals.removed.contains_key(&source)
     }
@@ -246,10 +251,11 @@ pub struct Evidence {
 /// Keeps the pairs of an old match and a new one whose two files show that they are one log: they share two different
 /// lines, or the new one was there when its source was added and has a line of that time as far into it.
 /// A file that was there under its old name needs no more. One that landed later may be a new log of that name, and under
-/// another name it is another log.
+/// an unrelated name it is another log.
 fn keep_evident(events: &[Event], pairs: &mut Vec<[usize; 2]>, likeness: Likeness, evidence: &mut Evidence) {
-    pairs
-        .retain(|&[old, new]| events[new].kind == Kind::Historical || events[new].key() == events[old].key());
+    pairs.retain(|&[old, new]| {
+        events[new].kind == Kind::Historical || events[new].may_be_of_log(&events[old])
+    });
     let files = |pair: &[usize; 2]| (likeness, pair.map(|at| events[at].file));
     let Evidence { first_shared, evident } = evidence;
     for pair in &*pairs {

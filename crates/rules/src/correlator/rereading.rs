@@ -6,21 +6,23 @@ use spoor_model::TimeRange;
 
 use super::event::{Event, Kind, Origin, Progress};
 use super::group::Group;
-use super::older::line;
 use super::ranges::{joined, overlaps, widened};
 use crate::counting::Counting;
 
 impl Group {
     /// A match that was recorded again takes the place of its lost self, if that had been counted. Its file may have
-    /// another name by then, and its line another number.
+    /// another name by then, and its line another number. Under new settings it may have another time too.
     pub fn drop_lost_selves(&mut self) {
-        let identity = |it: &Event| (line(it), it.input);
+        if self.events.iter().any(|it| it.lost_batches().is_some()) {
+            [true, false].into_iter().for_each(|by_time| self.pair_with_lost_selves(by_time));
+        }
+    }
+
+    fn pair_with_lost_selves(&mut self, by_time: bool) {
+        let identity = |it: &Event| (it.source, by_time.then_some(it.time), it.text, it.value, it.input);
         let mut heirs = HashMap::<_, Vec<usize>>::new();
         for (at, event) in self.events.iter().enumerate().filter(|(_, it)| it.lost_batches().is_some()) {
             heirs.entry(identity(event)).or_default().push(at);
-        }
-        if heirs.is_empty() {
-            return;
         }
         let mut stays = vec![true; self.events.len()];
         for (at, stays) in stays.iter_mut().enumerate() {
@@ -34,7 +36,10 @@ impl Group {
                 let lost_before = old.lost_batches().cloned();
                 let heir = &mut self.events[heir];
                 heir.set_lost_batches(lost_before);
-                *heir = Event { kind, progress, reported, replaced, arrived, ..heir.clone() };
+                // At another time it is judged anew, and must not page for what has been judged.
+                if by_time || progress == Progress::Fresh {
+                    *heir = Event { kind, progress, reported, replaced, arrived, ..heir.clone() };
+                }
                 *stays = false;
             }
         }

@@ -742,7 +742,7 @@ async fn a_line_that_lands_again_under_another_number_counts_once() {
     rig.node.land("auth.json", &a("ann", 0..3)).await;
     seconds(10.0).await;
     add_the_source_again(&rig, Default::default()).await;
-    rig.node.land("auth.json", &(b("bob", 0) + &a("ann", 0..3))).await;
+    rig.node.land("auth.1.json", &(b("bob", 0) + &a("ann", 0..3))).await;
     seconds(10.0).await;
     assert_eq!(rig.so_far().await, NONE);
     rig.land(&a("ann", [2])).await;

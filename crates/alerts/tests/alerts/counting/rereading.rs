@@ -28,6 +28,22 @@ async fn a_match_that_is_recorded_again_under_another_name_counts_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_does_one_that_new_settings_give_another_time() {
+    let rig = Rig::new(&count(">= 3").replace("1m", "1d")).await;
+    let line = |second| format!("{{\"time\":\"2026-03-01 10:00:0{second}\",\"user\":\"ann\",\"a\":true}}\n");
+    land(&rig, "a.json", &(line(0) + &line(1)), Landing::Live).await;
+    let id = rig.node.catalog.latest().source_named("logs").unwrap().source.id;
+    let mut settings = spoor_model::SourceSettings::default();
+    settings.read.timezone = Some("Europe/Paris".into());
+    let update = spoor_catalog::Command::UpdateSource { id, replaces: Default::default(), settings };
+    rig.node.catalog.commit(update).await.unwrap();
+    land(&rig, "a.json.1", &(line(0) + &line(1)), Landing::InPlaceOfLost).await;
+    assert_eq!(rig.outcome().await, NONE);
+    land(&rig, "b.json", &line(2), Landing::Live).await;
+    assert_eq!(rig.outcome().await, ["ann 3"]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_window_that_only_a_new_reading_completes_is_historical() {
     let inner = count(">= 3").replace("id: r", "---\nid: inner");
     let nested = correlation("type: temporal, rules: [inner, b]") + &inner;
@@ -64,7 +80,13 @@ async fn live_matches_that_await_their_verdict_or_come_later_still_page() {
 
 #[tokio::test(start_paused = true)]
 async fn another_hosts_equal_lines_count_after_their_source_is_added_again() {
-    for (key, expected) in [("db7.json", &["ann 4"][..]), ("web1.json", &NONE)] {
+    for (key, expected) in [
+        ("db7.json", &["ann 4"][..]),
+        ("db7.json.1", &["ann 4"]),
+        ("web1.json", &NONE),
+        ("web1.json.1", &NONE),
+        ("web1.json-20260301.gz", &NONE),
+    ] {
         let rig = Rig::new(&count(">= 4")).await;
         land(&rig, "web1.json", &a("ann", 0..2), Landing::Live).await;
         add_the_source_again(&rig, Default::default()).await;
