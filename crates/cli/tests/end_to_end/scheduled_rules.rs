@@ -157,3 +157,23 @@ async fn what_a_scheduled_rule_cannot_do_is_refused_with_the_reason() {
     user.write("rules/plain.yml", "id: plain\nquery: host=a");
     assert_eq!(user.run(&["rule", "test", &rules, &log]).await.code, 3);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the README describes it"]
+async fn known_issue_a_line_that_a_new_time_field_moves_into_a_judged_period_alerts() {
+    let user = User::new().await;
+    user.add_rules("id: r\nschedule: 1s\nwindow: 1s\nquery: evil").await;
+    let line = |time, created| format!("{{\"time\":\"{time}\",\"created\":\"{created}\",\"m\":\"evil\"}}\n");
+    let in_hours = |hours| jiff::Timestamp::now() + jiff::SignedDuration::from_hours(hours);
+    user.land("ahead.json", line(in_hours(9), in_hours(0))).await;
+    // Its period is over a second later.
+    let later = in_hours(0) + jiff::SignedDuration::from_secs(2);
+    user.land("first.json", line(later, later)).await;
+    user.alerts("r", 1).await;
+    user.ok(&["source", "set", "logs", "--time-field", "created"]).await;
+    user.ok(&["source", "reindex", "logs"]).await;
+    user.ok(&["status", "--wait"]).await;
+    let later = in_hours(0) + jiff::SignedDuration::from_secs(3);
+    user.land("last.json", line(later, later)).await;
+    assert_eq!(user.alerts("r", 2).await.len(), 3);
+}

@@ -452,3 +452,25 @@ async fn an_export_that_slid_before_a_restore_repeats_no_alert_of_an_earlier_zon
         assert_eq!(alerts(&cluster).await, Vec::from_iter(export(0..8).lines()), "{zone}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the README describes it"]
+async fn known_issue_nor_does_one_repeat_alerts_of_an_earlier_time_field() {
+    let line = |it| {
+        format!(r#"{{"time":"2026-03-01T10:0{it}:00Z","created":"2026-03-01T09:0{it}:00Z","m":"evil"}}"#)
+    };
+    let export = |minutes: Range<u32>| String::from_iter(minutes.map(|it| line(it) + "\n"));
+    let mut cluster = Cluster::of(1).await;
+    cluster.add_rule("evil").await;
+    with_copies(&cluster).await;
+    cluster.put("export", export(0..6)).await;
+    cluster.settle().await;
+    reindex_with(&cluster, |it| it.read.time_field = Some("created".into())).await;
+    cluster.kill(0);
+    cluster.add_node(|config| config.threads = 0).await;
+    cluster.put("export", export(2..8)).await;
+    cluster.lose_all_segments().await;
+    cluster.add_node(|_| {}).await;
+    cluster.settle().await;
+    assert_eq!(alerts(&cluster).await.len(), 8);
+}
