@@ -10,6 +10,7 @@ mod directory;
 mod etag;
 mod failed_read;
 mod fallback;
+mod gate;
 mod google;
 mod hedge;
 mod keys;

@@ -134,7 +134,7 @@ impl Cloud {
             "" => whole,
             prefix => Arc::new(PrefixStore::new(whole, object_path(prefix))),
         };
-        self.learnt(provider, &bucket, access).traffic.clone().attach_with(&store, ranges);
+        self.learnt(provider, &bucket, access).traffic.under(&prefix).attach_with(&store, ranges);
         Ok(store)
     }
 
@@ -179,6 +179,15 @@ mod tests {
         ] {
             assert!(Location::parse(url).is_err(), "{url}");
         }
+    }
+
+    #[test]
+    fn the_sources_of_a_bucket_share_its_pacer_under_their_own_prefixes() {
+        let cloud = Cloud::new([("AWS_SKIP_SIGNATURE", "true"), ("AWS_ENDPOINT_URL", "http://127.0.0.1:9")]);
+        let traffic = |url| crate::traffic::Traffic::of(&cloud.open(url, &Access::default()).unwrap());
+        let all = [traffic("s3://logs/a"), traffic("s3://logs/b"), traffic("s3://logs").under("a/")];
+        let [a, b, also_a] = all.each_ref().map(|it| it.writes().unwrap());
+        assert!(std::ptr::eq(a.0, b.0) && a.1 != b.1 && a.1 == also_a.1);
     }
 
     #[test]

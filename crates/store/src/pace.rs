@@ -1,43 +1,20 @@
-//! How fast one process may send to a bucket that throttles.
+//! Gives each request its turn at a bucket that throttles, whether it does so as a whole or only under some prefixes.
 //!
-//! Each answer raises the rate a little and each refusal lowers it more, so the rate settles where a fixed
-//! share of requests is refused. That share is the same for any number of processes, and none needs to know of
-//! another. Background work settles at a smaller share, so it keeps slowing down while hunts press on.
-//! Small hunts settle at a larger one. They have a rate of their own, since a large hunt keeps having its rate cut.
-//!
-//! The rate has a low ceiling, since all that is sent before the first refusal arrives may be wasted. Beyond it
-//! each answer pays for further requests, as in TCP's slow start, so there is no limit while few are refused.
-//!
-//! A bucket that has been answering nearly everything is trusted with a burst, since waiting for that start
-//! would cost a hunt a round trip or two.
-//!
-//! It is a rate and not a number of slots, because a read-ahead that nobody polls would keep its slot.
+//! All prefixes start at one common [`Gate`]. When a request is refused there, its prefix keeps that gate, and the others
+//! go on at a copy, so that a prefix is slowed only if it is refused itself. Those that are refused in the same burst
+//! stay together, which is what a limit on the whole bucket needs. journal/throttled-prefixes.md
 
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::queue::{Queue, Rank};
+use crate::gate::{FORGOTTEN_AFTER, Gate, Reply, Temper};
+use crate::queue::Rank;
 use crate::refusals::{FirstTries, Refusals};
 
-/// So long's worth of requests may go at once.
-const BURST_SECONDS: f64 = 0.064;
-/// Requests that an answer pays for at the top rate. With two, a burst that runs into a limit can waste as many as it was served.
-const EARNED_BY_AN_ANSWER: f64 = 1.5;
-/// So many refusals in a row are no chance: the rate is far too high, and is cut at once.
-const STREAK: u32 = 8;
-const CUT: f64 = 0.25;
-/// Refusals that do not blame the rate lower it only to this share of the top.
-const LEAST_WHILE_BUSY: f64 = 0.1;
-/// Each answer adds one to the requests that may be under way unpaced, and each refusal takes so many. Trust
-/// thus grows while under 2% are refused, which is less than any temper settles at.
-const TRUST_LOST_BY_A_REFUSAL: u32 = 50;
-/// A shorter run of answers comes by chance at any limit.
-const LEAST_TRUST: u32 = 256;
-/// After so long without a request, what was learnt says nothing.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// A bucket that has answered nothing for so long is not throttling but down.
 const DOWN_AFTER: Duration = Duration::from_secs(20);
 /// A wait that rounds to nothing would spin.
@@ -57,37 +34,14 @@ pub enum Priority {
     Background,
 }
 
-/// Rates are in requests a second.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Temper {
-    top_rate: f64,
-    least_rate: f64,
-    /// What a round trip of answers adds, where one of refusals takes all. About `gain / (1 + gain)` is refused.
-    gain: f64,
-    /// More for a lone request, so that 503s which have nothing to do with load do not stop it.
-    lone_gain: f64,
-    /// None for background work, which would no longer give way.
-    most_trust: u32,
-}
+/// Stands for the place of a source or an index within its bucket.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(crate) struct Prefix(u64);
 
-impl Temper {
-    pub const NORMAL: Self =
-        Self { top_rate: 1_000.0, least_rate: 2.0, gain: 0.12, lone_gain: 0.1, most_trust: 2_048 };
-    /// Only a little bolder: at 0.25, a flood of small hunts would leave a tenth of the bucket to all else. The least rate
-    /// keeps a large hunt's first reads, which count as a small one's, from leaving the next hunt a trickle.
-    pub const SMALL_HUNTS: Self = Self { gain: 0.16, least_rate: 25.0, ..Self::NORMAL };
-    pub const BACKGROUND: Self =
-        Self { top_rate: 500.0, least_rate: 0.5, gain: 0.03, lone_gain: 0.07, most_trust: 0 };
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Reply {
-    /// With what was asked for, or with a lasting reason why not.
-    Answered,
-    Throttled,
-    /// Refused, for a reason that slowing down may not mend.
-    Busy,
-    Failed,
+impl Prefix {
+    pub fn of(prefix: &str) -> Self {
+        Self(BuildHasherDefault::<DefaultHasher>::new().hash_one(prefix.trim_end_matches('/')))
+    }
 }
 
 #[derive(Debug)]
@@ -95,25 +49,33 @@ pub(crate) struct Pacer(Mutex<State>);
 
 #[derive(Debug)]
 struct State {
-    temper: Temper,
-    rate: f64,
-    /// How many requests may go now.
-    credit: f64,
-    credited_at: Instant,
+    common: Gate,
+    /// A gate keeps its number when it stops being the common one.
+    common_number: u64,
+    apart: BTreeMap<u64, Apart>,
+    /// The prefixes that are not at the common gate.
+    refused: HashMap<Prefix, Refused>,
     answered_at: Instant,
-    /// Each is told the number of cuts when its turn comes.
-    waiting: Queue<oneshot::Sender<u64>>,
-    under_way: u32,
-    trust: u32,
-    refused_in_a_row: u32,
-    /// How often the rate has been cut at once.
-    cuts: u64,
     first_tries: FirstTries,
+}
+
+#[derive(Debug)]
+struct Apart {
+    gate: Gate,
+    refused_at: Instant,
+}
+
+#[derive(Debug)]
+struct Refused {
+    gate: u64,
+    at: Instant,
 }
 
 /// A request that waits, or is under way.
 pub(crate) struct Turn<'a> {
     pacer: &'a Pacer,
+    prefix: Prefix,
+    gate: u64,
     /// In the queue, if it has had to wait.
     number: Option<u64>,
     /// When it went. If there has been another since, its reply says nothing of the rate.
@@ -122,39 +84,48 @@ pub(crate) struct Turn<'a> {
 
 impl Pacer {
     pub fn new(temper: Temper) -> Self {
-        let (now, rate) = (Instant::now(), temper.top_rate);
+        let now = Instant::now();
         Self(Mutex::new(State {
-            temper,
-            rate,
-            credit: rate * BURST_SECONDS,
-            credited_at: now,
+            common: Gate::new(temper, now),
+            common_number: 0,
+            apart: BTreeMap::new(),
+            refused: HashMap::new(),
             answered_at: now,
-            waiting: Queue::default(),
-            under_way: 0,
-            trust: 0,
-            refused_in_a_row: 0,
-            cuts: 0,
             first_tries: FirstTries::default(),
         }))
     }
 
     /// `None` if it would have to wait for a bucket that is down.
-    pub async fn turn(&self, rank: Rank) -> Option<Turn<'_>> {
-        let (number, mut rung) = match self.0.lock().join(rank, Instant::now()) {
-            Ok(cuts) => return Some(Turn { pacer: self, number: None, cuts }),
-            Err(waiting) => waiting,
-        };
-        let mut turn = Turn { pacer: self, number: Some(number), cuts: 0 };
-        loop {
-            let wait = self.0.lock().wait_of(number, Instant::now());
-            if wait.is_some() && self.is_down() {
-                return None;
-            }
-            if let Ok(cuts) =
-                timeout(wait.unwrap_or_default().clamp(SHORTEST_SLEEP, LONGEST_SLEEP), &mut rung).await
-            {
-                turn.cuts = cuts.expect("only its own turn takes it out unrung");
-                return Some(turn);
+    pub async fn turn(&self, prefix: Prefix, rank: Rank) -> Option<Turn<'_>> {
+        'join: loop {
+            let (gate, joined) = {
+                let (mut state, now) = (self.0.lock(), Instant::now());
+                state.forget(now);
+                let gate = state.gate_of(prefix);
+                (gate, state.gate(gate).join(rank, now))
+            };
+            let (number, mut rung) = match joined {
+                Ok(cuts) => return Some(Turn { pacer: self, prefix, gate, number: None, cuts }),
+                Err(waiting) => waiting,
+            };
+            let mut turn = Turn { pacer: self, prefix, gate, number: Some(number), cuts: 0 };
+            loop {
+                let (wait, has_moved) = {
+                    let mut state = self.0.lock();
+                    (state.gate(gate).wait_of(number, Instant::now()), state.gate_of(prefix) != gate)
+                };
+                if wait.is_some() && self.is_down() {
+                    return None;
+                }
+                if wait.is_some() && has_moved {
+                    continue 'join;
+                }
+                if let Ok(cuts) =
+                    timeout(wait.unwrap_or_default().clamp(SHORTEST_SLEEP, LONGEST_SLEEP), &mut rung).await
+                {
+                    turn.cuts = cuts.expect("only its own turn takes it out unrung");
+                    return Some(turn);
+                }
             }
         }
     }
@@ -177,92 +148,56 @@ impl Turn<'_> {
         }
         // One object must not lower the rate for all others.
         let reply = if is_refused && refusals.are_the_only_ones() { Reply::Failed } else { reply };
-        state.hear(self.cuts, reply, now);
+        if reply == Reply::Answered {
+            state.answered_at = now;
+        }
+        state.gate(self.gate).hear(self.cuts, reply, now);
+        if is_refused {
+            state.set_apart(self.prefix, self.gate, now);
+        }
     }
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        let mut state = self.pacer.0.lock();
-        if self.number.and_then(|number| state.waiting.remove(number)).is_none() {
-            state.under_way -= 1;
-        }
+        self.pacer.0.lock().gate(self.gate).leave(self.number);
     }
 }
 
 impl State {
-    /// The number of cuts if it may go now, and else its number and its bell.
-    fn join(&mut self, rank: Rank, now: Instant) -> Result<u64, (u64, oneshot::Receiver<u64>)> {
-        if now - self.credited_at > FORGOTTEN_AFTER {
-            (self.rate, self.answered_at) = (self.temper.top_rate, now);
+    fn gate(&mut self, number: u64) -> &mut Gate {
+        match number == self.common_number {
+            true => &mut self.common,
+            false => &mut self.apart.get_mut(&number).expect("a gate stays while it has requests").gate,
         }
-        self.admit(now);
-        if self.waiting.is_empty() && self.start_one() {
-            return Ok(self.cuts);
-        }
-        let (bell, rung) = oneshot::channel();
-        Err((self.waiting.push(rank, bell), rung))
     }
 
-    /// False if none may go now.
-    fn start_one(&mut self) -> bool {
-        if self.credit >= 1.0 {
-            self.credit -= 1.0;
-        } else if self.trust < LEAST_TRUST || self.under_way >= self.trust {
-            return false;
-        }
-        self.under_way += 1;
-        true
+    /// A prefix is back at the common gate once only others are refused at its own.
+    fn gate_of(&self, prefix: Prefix) -> u64 {
+        let is_still = |it: &&Refused| self.apart[&it.gate].refused_at - it.at <= FORGOTTEN_AFTER;
+        self.refused.get(&prefix).filter(is_still).map_or(self.common_number, |it| it.gate)
     }
 
-    fn admit(&mut self, now: Instant) {
-        self.credit += self.rate * (now - self.credited_at).as_secs_f64();
-        self.credited_at = now;
-        while !self.waiting.is_empty() && self.start_one() {
-            _ = self.waiting.pop().map(|bell| bell.send(self.cuts));
+    /// For a prefix that has been refused at this gate.
+    fn set_apart(&mut self, prefix: Prefix, gate: u64, now: Instant) {
+        if gate == self.common_number {
+            let copy = self.common.fork();
+            self.apart
+                .insert(gate, Apart { gate: std::mem::replace(&mut self.common, copy), refused_at: now });
+            self.common_number += 1;
         }
-        self.credit = self.credit.min((self.rate * BURST_SECONDS).max(self.under_way.max(1).into()));
+        let gate = Some(self.gate_of(prefix)).filter(|own| *own != self.common_number).unwrap_or(gate);
+        self.apart.entry(gate).and_modify(|it| it.refused_at = now);
+        self.refused.insert(prefix, Refused { gate, at: now });
     }
 
-    fn wait_of(&mut self, number: u64, now: Instant) -> Option<Duration> {
-        self.admit(now);
-        let ahead = self.waiting.ahead_of(number)?;
-        Some(Duration::from_secs_f64((ahead as f64 + 1.0 - self.credit) / self.rate))
-    }
-
-    /// A reply speaks for its share of the requests under way, so the rate moves as far in a round trip of any length.
-    fn hear(&mut self, cuts: u64, reply: Reply, now: Instant) {
-        let reply = match reply {
-            Reply::Busy if self.rate > self.temper.top_rate * LEAST_WHILE_BUSY => Reply::Throttled,
-            Reply::Busy => return,
-            other => other,
-        };
-        if reply == Reply::Throttled {
-            // The rate takes a round trip to fall, so a run of refusals also stops all sending for a moment.
-            self.credit = (self.credit.min(0.0) - 2.0).max(-self.rate * BURST_SECONDS);
-            self.trust = self.trust.saturating_sub(TRUST_LOST_BY_A_REFUSAL);
-        } else {
-            self.trust = self.temper.most_trust.min(self.trust + u32::from(reply == Reply::Answered));
-            self.credit += EARNED_BY_AN_ANSWER * self.rate / self.temper.top_rate;
-        }
-        self.admit(now);
-        if reply == Reply::Answered {
+    fn forget(&mut self, now: Instant) {
+        if self.common.is_forgotten(now) && self.apart.values().all(|it| it.gate.is_forgotten(now)) {
             self.answered_at = now;
         }
-        if cuts < self.cuts {
-            return;
+        for (number, idle) in self.apart.extract_if(.., |_, it| it.gate.is_idle(now)) {
+            self.common.absorb(&idle.gate);
+            self.refused.retain(|_, it| it.gate != number);
         }
-        let (share, temper) = (1.0 / f64::from(self.under_way.max(1)), self.temper);
-        self.refused_in_a_row = if reply == Reply::Throttled { self.refused_in_a_row + 1 } else { 0 };
-        let factor = match self.refused_in_a_row {
-            0 => 1.0 + (temper.gain + temper.lone_gain * share) * share,
-            1..STREAK => 1.0 - share.min(0.5),
-            _ => {
-                self.refused_in_a_row = 0;
-                self.cuts += 1;
-                CUT
-            }
-        };
-        self.rate = (self.rate * factor).clamp(temper.least_rate, temper.top_rate);
     }
 }

@@ -129,6 +129,11 @@ impl Reader {
         self.abilities
     }
 
+    /// For a source that is read through its whole bucket's store, so that throttling of it slows no other.
+    pub fn paced_under(self, prefix: &str) -> Self {
+        Self { traffic: self.traffic.under(prefix), ..self }
+    }
+
     pub fn with_priority(self, priority: Priority) -> Self {
         Self { priority, ..self }
     }

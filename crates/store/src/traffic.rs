@@ -6,7 +6,8 @@ use std::sync::{Arc, Weak};
 use object_store::{Error, Extensions, ObjectStore};
 use parking_lot::{Mutex, RwLock};
 
-use crate::pace::{Pacer, Reply, Temper};
+use crate::gate::{Reply, Temper};
+use crate::pace::{Pacer, Prefix};
 use crate::queue::Rank;
 use crate::refusals::Refusals;
 use crate::s3::{Pools, Ranges, Refusal, RefusalKind};
@@ -22,11 +23,12 @@ struct Known {
     ranges: Weak<Ranges>,
 }
 
-/// All stores of one bucket share one.
-#[derive(Default)]
+/// All stores of one bucket share all of it but the prefix.
+#[derive(Clone, Default)]
 pub(crate) struct Traffic {
-    pacers: Option<Pacers>,
-    pub uploads: UploadHedgers,
+    pacers: Option<Arc<Pacers>>,
+    pub uploads: Arc<UploadHedgers>,
+    prefix: Prefix,
 }
 
 /// S3 limits reads and writes apart.
@@ -69,7 +71,14 @@ impl Traffic {
     pub fn of_a_bucket() -> Self {
         let [small_hunts, reads, background_reads, writes] =
             [Temper::SMALL_HUNTS, Temper::NORMAL, Temper::BACKGROUND, Temper::NORMAL].map(Pacer::new);
-        Self { pacers: Some(Pacers { small_hunts, reads, background_reads, writes }), ..Self::default() }
+        Self {
+            pacers: Some(Pacers { small_hunts, reads, background_reads, writes }.into()),
+            ..Self::default()
+        }
+    }
+
+    pub fn under(&self, prefix: &str) -> Arc<Self> {
+        Arc::new(Self { prefix: Prefix::of(prefix), ..self.clone() })
     }
 
     pub fn of(store: &Store) -> Arc<Self> {
@@ -88,34 +97,38 @@ impl Traffic {
         all.entry(address(store)).or_insert(known).traffic.clone()
     }
 
-    pub fn reads(&self, priority: Priority, rank: Rank) -> Option<&Pacer> {
-        match priority {
-            Priority::Vital => None,
-            Priority::Normal if rank <= Rank::SMALL_HUNTS => Some(&self.pacers.as_ref()?.small_hunts),
-            Priority::Normal => Some(&self.pacers.as_ref()?.reads),
-            Priority::Background => Some(&self.pacers.as_ref()?.background_reads),
-        }
+    pub fn reads(&self, priority: Priority, rank: Rank) -> Option<(&Pacer, Prefix)> {
+        let pacers = self.pacers.as_ref()?;
+        let pacer = match priority {
+            Priority::Vital => return None,
+            Priority::Normal if rank <= Rank::SMALL_HUNTS => &pacers.small_hunts,
+            Priority::Normal => &pacers.reads,
+            Priority::Background => &pacers.background_reads,
+        };
+        Some((pacer, self.prefix))
     }
 
-    pub fn writes(&self) -> Option<&Pacer> {
-        Some(&self.pacers.as_ref()?.writes)
+    pub fn writes(&self) -> Option<(&Pacer, Prefix)> {
+        Some((&self.pacers.as_ref()?.writes, self.prefix))
     }
 }
 
 /// Sends each try in its turn. Being throttled uses up no tries while the bucket answers anything at all, unless it
 /// answers all but this.
 pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
-    pacer: Option<&Pacer>,
+    pacer: Option<(&Pacer, Prefix)>,
     rank: Rank,
     held: &Held,
     attempt: impl Fn() -> F,
 ) -> Result<T, Error> {
     let refusals = Mutex::new(Refusals::default());
     let in_turn = || async {
-        let Some(pacer) = pacer else { return attempt().await };
+        let Some((pacer, prefix)) = pacer else { return attempt().await };
         let waiting = held.clone();
-        let turn =
-            pacer.turn(rank).await.ok_or_else(|| Refusal::passing("the bucket has stopped answering"))?;
+        let turn = pacer
+            .turn(prefix, rank)
+            .await
+            .ok_or_else(|| Refusal::passing("the bucket has stopped answering"))?;
         drop(waiting);
         let result = attempt().await;
         let reply = match result.as_ref().err().map(RefusalKind::of) {
@@ -130,7 +143,7 @@ pub(crate) async fn persist<T, F: Future<Output = Result<T, Error>>>(
     let mut throttled = None;
     let judge = |error: &Error| match RefusalKind::of(error) {
         RefusalKind::Throttled | RefusalKind::Busy if refusals.lock().are_no_chance() => Again::No,
-        RefusalKind::Throttled | RefusalKind::Busy if pacer.is_some_and(|pacer| !pacer.is_down()) => {
+        RefusalKind::Throttled | RefusalKind::Busy if pacer.is_some_and(|(pacer, _)| !pacer.is_down()) => {
             throttled.get_or_insert_with(|| held.clone());
             Again::Regardless
         }
@@ -416,6 +429,73 @@ mod tests {
             );
             assert!(sound.admitted.load(Relaxed) > 100, "{refusal:?}, {reads}: {:?}", sound.admitted);
         }
+    }
+
+    /// The longest that a burst of reads of a sound prefix takes, each second from `from` on. Each other prefix gets a new
+    /// object a second, and one in so many of those is always refused.
+    async fn beside_refused_prefixes(prefixes: usize, one_in: usize, burst: usize, from: u64) -> Duration {
+        let (sound, bad) = (Bucket::new(1e9), Bucket { stray_refusals: 1.0, ..Bucket::new(1e9) });
+        let (traffic, held) = (Traffic::of_a_bucket(), Held::default());
+        let read = async |bucket: &Bucket, prefix: &str| {
+            bucket.read_one(&traffic.under(prefix), Priority::Normal, Rank::OUTSIDE_HUNTS, &held).await
+        };
+        let refused = join_all((0..60 * prefixes).map(async |nth| {
+            let second = nth / prefixes;
+            sleep(Duration::from_secs(second as u64)).await;
+            read(if second.is_multiple_of(one_in) { &bad } else { &sound }, &format!("bad{}", nth % prefixes))
+                .await
+        }));
+        // Whoever starts late has been refused along with the others at first.
+        let at_first = timeout(Duration::from_millis(from * 10), read(&bad, "sound"));
+        let waits = join_all((from..60).map(async |second| {
+            sleep(Duration::from_secs(second)).await;
+            let started = Instant::now();
+            join_all((0..burst).map(|_| read(&sound, "sound").map(Result::unwrap))).await;
+            started.elapsed()
+        }));
+        let longest = async { tokio::join!(at_first, waits).1.into_iter().max().unwrap() };
+        tokio::select! { biased; () = refused.then(|_| std::future::pending()) => unreachable!(), it = longest => it }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn prefixes_that_are_refused_do_not_slow_a_sound_one() {
+        let mut longest = Duration::ZERO;
+        for case @ (prefixes, one_in, burst, from) in
+            [(1, 1, 1, 0), (1, 5, 20, 0), (2, 1, 20, 0), (20, 1, 20, 0), (20, 5, 300, 0), (2, 1, 20, 8)]
+        {
+            let wait = beside_refused_prefixes(prefixes, one_in, burst, from).await;
+            println!("{case:?}: {wait:?}");
+            longest = longest.max(wait);
+        }
+        assert!(longest < Duration::from_millis(500));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_number_of_prefixes_share_the_limit_of_their_bucket() {
+        let mut worst = [0.0_f64; 2];
+        for priority in [Priority::Normal, Priority::Background] {
+            for (prefixes, reads, limit) in
+                [(2, 600, 20), (10, 4_000, 500), (100, 1_000, 20), (100, 4_000, 500), (1_000, 4_000, 100)]
+            {
+                // Prefixes in turn, and one after the other.
+                for run in [1, reads / prefixes] {
+                    let (bucket, started) = (Bucket::new(limit.into()), Instant::now());
+                    let (traffic, held) = (Traffic::of_a_bucket(), Held::default());
+                    let read = async |nth: u32| {
+                        let traffic = traffic.under(&(nth / run % prefixes).to_string());
+                        bucket.read_one(&traffic, priority, Rank::OUTSIDE_HUNTS, &held).await.unwrap();
+                    };
+                    stream::iter(0..reads).for_each_concurrent(64, read).await;
+                    let requests = f64::from(bucket.state.lock().1) / f64::from(reads);
+                    let time = started.elapsed().as_secs_f64() * f64::from(limit) / f64::from(reads);
+                    println!(
+                        "{priority:?}, {prefixes} by {run} at {limit}: {requests:.2} times the requests, {time:.2} the time"
+                    );
+                    worst = [worst[0].max(requests), worst[1].max(time)];
+                }
+            }
+        }
+        assert!(worst[0] < 1.5 && worst[1] < 2.0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -207,7 +207,8 @@ impl Reads<'_> {
         };
         let store = self.stores.open(url, access, self.lane)?;
         let reader = Reader::new(store, self.log_hedger.clone(), self.log_counters.clone())
-            .with_abilities(Abilities::of(source_url));
+            .with_abilities(Abilities::of(source_url))
+            .paced_under(&prefix);
         let reader = Arc::new(reader.with_priority(self.priority).through(self.window.clone()));
         Ok(OpenSource { url: source_url.into(), access: access.clone(), reader, prefix })
     }
