@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use spoor_model::{Seq, Source, Timestamp};
 use spoor_store::Abilities;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
@@ -22,7 +22,7 @@ use super::pending::{Lost, Pending, Risk, Serial};
 use super::precedence::Precedence;
 use super::ranges::{Listed, Ranges, Scan, Unqueued};
 use super::reconcile::losses::Successors;
-use super::reconcile::{Missing, Reconciler, Scanned};
+use super::reconcile::{Missing, REQUESTS_AT_ONCE, Reconciler, Scanned};
 use super::remote::{Answer, NO_ROOM, Order, duty};
 use super::saved_ranges::{self, SaveSchedule};
 use super::session::{self, SessionEvent};
@@ -41,6 +41,8 @@ const OFFERS_PER_REPORT: usize = 10_000;
 const INHERITED_KEYS_PER_ROUND: usize = 1_000;
 /// No further round of them begins while so many looks are under way, or a slow store would get ever more requests.
 const INSPECTIONS_BESIDE_INHERITED: usize = 4;
+/// Further announcements are refused while so many requests may be open for earlier ones. Their senders try again.
+const REQUESTS_FOR_ANNOUNCEMENTS: usize = 1_024;
 const GLIMPSES_CONSIDERED: usize = 256;
 /// After its last write. To read every older file twice would slow a backfill.
 const LOG_IS_LIVE_FOR: Duration = Duration::from_hours(48);
@@ -115,6 +117,7 @@ struct Discoverer {
     inherited_keys: Vec<Arc<str>>,
     /// Each look at keys that nobody waits for holds a clone.
     inspections: Arc<()>,
+    requests_for_announcements: Arc<Semaphore>,
     overflow: Overflow,
     overflow_work: OverflowWork,
     is_glimpsing: [bool; 2],
@@ -240,6 +243,7 @@ impl Discoverer {
             note_waiters: Vec::new(),
             inherited_keys: Vec::new(),
             inspections: Arc::default(),
+            requests_for_announcements: Semaphore::new(REQUESTS_FOR_ANNOUNCEMENTS).into(),
             overflow: Overflow::default(),
             overflow_work: OverflowWork::default(),
             is_glimpsing: [false; 2],
@@ -585,7 +589,11 @@ impl Discoverer {
             Order::Inspect(keys) => self.inspect(keys, Duration::ZERO, Some((reply, false))),
             Order::Announce { keys, wait } => {
                 self.arrivals.announced(&keys, now);
-                self.inspect(keys, Duration::ZERO, Some((reply, wait)));
+                let requests = keys.len().min(REQUESTS_AT_ONCE) as u32;
+                match self.requests_for_announcements.clone().try_acquire_many_owned(requests) {
+                    Ok(held) => self.inspect_holding(held, keys, Duration::ZERO, Some((reply, wait))),
+                    Err(_) => drop(reply.send(Err(NO_ROOM.into()))),
+                }
             }
             Order::Created(files) => self.trace(files, reply),
             Order::Redo(tasks) => {
@@ -607,13 +615,24 @@ impl Discoverer {
     }
 
     fn inspect(&mut self, keys: Vec<String>, pause: Duration, asker: Option<(Reply, bool)>) {
+        let under_way = asker.is_none().then(|| self.inspections.clone());
+        self.inspect_holding(under_way, keys, pause, asker);
+    }
+
+    /// `held` is dropped when the look has ended.
+    fn inspect_holding(
+        &mut self,
+        held: impl Send + 'static,
+        keys: Vec<String>,
+        pause: Duration,
+        asker: Option<(Reply, bool)>,
+    ) {
         let Some((reconciler, ranges)) = &self.listing else { return };
         let reconciler = reconciler.clone();
         let is_new = |key: &&String| !self.pending.has(key) && ranges.has_only_new_files_at(key);
         let new_keys = keys.iter().filter(is_new).cloned().collect();
-        let under_way = asker.is_none().then(|| self.inspections.clone());
         self.work.spawn(async move {
-            let _under_way = under_way;
+            let _held = held;
             sleep(pause).await;
             Event::Inspected { missing: reconciler.inspect(keys.clone(), new_keys).await, keys, asker }
         });

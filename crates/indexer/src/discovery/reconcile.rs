@@ -54,7 +54,7 @@ use crate::versions::kept::KeptVersions;
 use crate::views::Views;
 use crate::witness::others_are_served;
 
-const REQUESTS_AT_ONCE: usize = 32;
+pub(super) const REQUESTS_AT_ONCE: usize = 32;
 const AMENDMENTS_PER_COMMIT: usize = 1_000;
 /// Of a page's archived or denied files, this many are tried; all only if one of those can be read.
 /// That ends a denial of the whole bucket sooner than `recheck`, which tries each in turn.

@@ -201,6 +201,24 @@ async fn an_announced_file_whose_head_fails_or_hangs_is_taken_as_it_is_listed() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn announcements_of_a_source_that_hangs_are_refused_beyond_a_bound_and_taken_again_afterwards() {
+    let cluster = only_discovering(1).await;
+    cluster.add_source().await;
+    let notify = async |number: usize| {
+        let event = format!(r#"{{"s3Bucket":"bucket","s3ObjectKey":["logs/{number}"]}}"#);
+        tokio::time::timeout(Duration::from_secs(3), cluster.node().indexer.notify(event.as_bytes())).await
+    };
+    notify(0).await.unwrap().unwrap();
+    let stalls = Faults { stall_rate: 1.0, stall: Duration::from_secs(20), ..Faults::default() };
+    cluster.node().logs.set_faults(stalls);
+    let answers = futures::future::join_all((0..1_500).map(notify)).await;
+    assert_eq!(answers.iter().filter(|it| matches!(it, Ok(Err(_)))).count(), 1_500 - 1_024);
+    cluster.node().logs.set_faults(Faults::default());
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    notify(0).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_noted_file_whose_reads_hang_does_not_keep_its_source_from_being_listed() {
     let mut cluster = only_discovering(1).await;
     cluster.add_source().await;
