@@ -216,6 +216,8 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [second-reading-of-the-speed-work](second-reading-of-the-speed-work.md) | The promise check on the work for the large estate, and the tests whose demands changed |
 | [a-line-once-in-its-batch](a-line-once-in-its-batch.md), [what-bounds-memory](what-bounds-memory.md) | Why long lines lie in pages; what bounds each queue, cache and route |
 | [faults-of-one-file](faults-of-one-file.md), [what-ends-each-wait](what-ends-each-wait.md) | Whose fault a failed read is; what ends each wait |
+| [throttled-prefixes](throttled-prefixes.md) | Slowing only the prefixes that a bucket refuses |
+| [soak](soak.md) | Thirty minutes beside hung, denied and rotten sources, long lines and slow receivers |
 | [matches-read-again](matches-read-again.md) | How counting takes lost matches, and those of a new reading |
 | [what-a-backups-place-keeps](what-a-backups-place-keeps.md) | Holds, the way back from an upgrade, and many changes of leader |
 | [cost-of-format-7](cost-of-format-7.md) | What the fixes cost at the peak |

@@ -10,6 +10,8 @@ const FIRST_PORT: usize = 10_000;
 const PORTS_PER_SCRIPT: usize = 100;
 /// These have no script. Their entries in the journal name their tests.
 const WITH_TESTS_ELSEWHERE: &[&str] = &[
+    "hung_segment_stops_merging",
+    "slow_receiver_with_backlog_gets_repeats",
     "reindex_moves_lines_past_scheduled_rule",
     "restore_pages_again_after_new_time_field",
     "scheduled_rows_still_alert_twice",

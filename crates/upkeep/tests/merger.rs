@@ -189,6 +189,22 @@ async fn the_objects_of_a_merge_of_many_tasks_have_mostly_consecutive_names() {
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "known issue: an input is set aside only once its merge has failed"]
+async fn known_issue_a_hung_segment_holds_back_merges_for_under_two_minutes() {
+    let (cluster, node) = Cluster::with_merge_due().await;
+    node.catalog.commit(cluster.index(SEGMENTS).await).await.unwrap();
+    let bad = node.catalog.latest().segments().next().unwrap().meta.clone();
+    let keys = &*bad.objects[0].key(ObjectKind::Segment).leak();
+    let broken = Some(Broken { verb: Verb::Get, keys, after: Duration::from_hours(1) });
+    let store = Arc::new(FaultyStore::new(cluster.bucket.clone(), 1, Faults { broken, ..Faults::default() }));
+    let (Node { catalog, services, transport }, environment) = (&node, cluster.environment.clone());
+    let _upkeep =
+        Upkeep::start(catalog.clone(), store, transport.clone(), services, environment, Config::default());
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(catalog.latest().segments().count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_segment_that_cannot_be_read_holds_back_no_merge_or_router_and_joins_them_once_it_can() {
     for (hangs_for, is_merged) in
         [None, Some(0), Some(30)].into_iter().flat_map(|it| [(it, true), (it, false)])

@@ -68,3 +68,12 @@ impl Silence {
         (self.since_timeout, self.timeouts) = (0, Some((earlier.saturating_add(1), now)));
     }
 }
+
+#[test]
+#[ignore = "known issue: the number of requests that timed out is not recalled"]
+fn known_issue_a_slow_receiver_is_not_soon_given_as_many_requests_as_timed_out() {
+    let mut silence = Silence::new();
+    (0..6).for_each(|_| silence.timed_out(false, false, Instant::now()));
+    (0..20).for_each(|_| silence.accepted(false));
+    assert!(silence.requests_at_once(false) < 6);
+}
