@@ -18,6 +18,8 @@ const WITH_TESTS_ELSEWHERE: &[&str] = &[
     "feed_given_again_after_upgrade_alerts_twice",
     "small_files_are_over_scan_limit",
     "growing_object_leaves_false_gap",
+    "new_append_blobs_on_slow_store_leave_false_gaps",
+    "table_copied_into_folder_doubles_its_rows",
     "versions_read_late_double_moved_object",
     "restore_changes_ids_of_undated_scheduled_alerts",
 ];

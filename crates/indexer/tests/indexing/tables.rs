@@ -106,6 +106,20 @@ async fn so_does_a_compaction_that_starts_with_a_part_which_is_dated_after_it() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the README describes it"]
+async fn known_issue_so_does_such_a_compaction_in_a_directory() {
+    let (site, began) = (Site::without_source(|_| {}).await, SystemTime::now() - Duration::from_secs(9));
+    for (second, rows) in (0..).zip([12..24, 0..24, 0..12]) {
+        let path = site.path(&format!("part-{second}.parquet"));
+        fs::write(&path, parquet("table", &Vec::from_iter(rows))).unwrap();
+        File::open(path).unwrap().set_modified(began + Duration::from_secs(second)).unwrap();
+    }
+    site.add_source(Default::default()).await;
+    site.cluster.settle().await;
+    assert_eq!(crate::streams::totals(&site.cluster).await.records, 24);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn so_does_one_in_a_directory() {
     let (site, began) = (Site::without_source(|_| {}).await, SystemTime::now() - Duration::from_hours(48));
     for (round, second) in rounds().zip(0..) {

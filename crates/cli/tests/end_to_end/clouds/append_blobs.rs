@@ -271,7 +271,19 @@ async fn a_blob_of_any_name_whose_first_version_is_one_line_shows_and_judges_it_
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs SPOOR_TEST_AZURITE"]
 async fn a_blob_that_is_pending_in_its_first_second_is_not_ended_by_a_longer_one() {
-    for (is_made_anew, shown, status) in [(false, 3, "complete"), (true, 20, "partial")] {
+    assert_ends_as(&[(None, "complete"), (Some(3..23), "partial")]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "known issue: the README describes it"]
+async fn known_issue_a_blob_that_grows_while_it_is_pending_in_its_first_second_is_no_gap() {
+    assert_ends_as(&[(Some(0..20), "complete")]).await;
+}
+
+/// Takes the lines that a blob has by its first read, if it has changed, with the status of the answer.
+async fn assert_ends_as(cases: &[(Option<std::ops::Range<u32>>, &str)]) {
+    for (later, status) in cases {
+        let shown = later.as_ref().map_or(3, ExactSizeIterator::len);
         let scratch = tempfile::tempdir().unwrap();
         let azure = start_azurite(scratch.path()).await;
         let (origin, reads) = (azure.origin.clone(), std::sync::Arc::new(tokio::sync::RwLock::new(())));
@@ -307,13 +319,15 @@ async fn a_blob_that_is_pending_in_its_first_second_is_not_ended_by_a_longer_one
             user.json(&["files", "--state=pending"]).await.iter().any(|it| it["size"] == lines(0..3).len())
         };
         eventually("the blob to be pending", is_pending).await;
-        if is_made_anew {
-            make(lines(3..23)).await;
+        match later.clone() {
+            Some(all) if all.start == 0 => azure.append("logs/app.log", lines(3..all.end)).await.unwrap(),
+            Some(others) => make(lines(others)).await,
+            None => {}
         }
         drop(held);
         let answer = async || user.cluster.client(0).search("event").await.unwrap();
         eventually("its last version", async || answer().await.lines.len() == shown).await;
         user.run(&["status", "--wait"]).await;
-        assert_eq!(answer().await.summary.status, status);
+        assert_eq!(answer().await.summary.status, *status);
     }
 }

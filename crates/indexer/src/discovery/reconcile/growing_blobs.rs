@@ -4,6 +4,7 @@
 //! without its lines is a gap unless it is read. journal/append-blobs.md has the other options.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -23,7 +24,7 @@ use crate::pipeline::BLOB_ENDED_AFTER;
 
 /// What has not been fetched by then is noted as it was listed.
 const LISTING_PATIENCE: Duration = Duration::from_secs(10);
-/// One that is a second old takes a single small read.
+/// For the first of a page's new append blobs, each of which takes a single small read.
 const NEW_BLOB_PATIENCE: Duration = Duration::from_millis(400);
 
 type Look = (FileVersion, Option<Box<Glimpse>>);
@@ -46,13 +47,13 @@ fn may_grow(version: &FileVersion, now: Timestamp) -> bool {
     now.since(version.modified) < BLOB_ENDED_AFTER
 }
 
-/// Whether a blob of these blocks had that size before its writer put others in front of the last.
+/// Whether a blob of these blocks had that size before its writer added others, at its end or in front of its last.
 fn had_size(blocks: &[u64], size: u64) -> bool {
     let Some((last, others)) = blocks.split_last() else { return false };
-    let mut sum = *last;
+    let mut sum = 0;
     others.iter().any(|block| {
         sum += block;
-        sum == size
+        sum == size || sum + last == size
     })
 }
 
@@ -79,15 +80,17 @@ impl Reconciler {
             return;
         }
         due.sort_by_key(|&at| pairs[at].0.version.size);
-        let look = |(at, file): (usize, ListedFile)| async move {
-            let patience =
-                if file.version.etag.is_of_append_blob() { NEW_BLOB_PATIENCE } else { LISTING_PATIENCE };
-            Some((at, timeout(patience, self.fetch_as_it_is(file)).await.ok()??))
-        };
+        let look = |(at, file)| async move { Some((at, self.fetch_as_it_is(file).await?)) };
         let files = Vec::from_iter(due.iter().map(|&at| (at, pairs[at].0.clone())));
-        let seen = stream::iter(files).map(look).buffer_unordered(OBJECTS_AT_ONCE);
-        let seen: Vec<_> = seen.take_until(sleep(LISTING_PATIENCE)).collect().await;
-        let mut seen = HashMap::<_, _>::from_iter(seen.into_iter().flatten());
+        let are_new = files.iter().all(|(_, file)| file.version.etag.is_of_append_blob());
+        let fetches = stream::iter(files).map(look).buffer_unordered(OBJECTS_AT_ONCE);
+        let (mut fetches, mut seen) = (pin!(fetches.take_until(sleep(LISTING_PATIENCE))), HashMap::new());
+        let mut patience = if are_new { NEW_BLOB_PATIENCE } else { LISTING_PATIENCE };
+        while let Ok(Some(fetched)) = timeout(patience, fetches.next()).await {
+            seen.extend(fetched);
+            // The store answers, so the others only wait for their turns.
+            patience = LISTING_PATIENCE;
+        }
         let mut looks = self.blob_looks.0.lock();
         looks.retain(|_, (version, _)| may_grow(version, now));
         for at in due {
@@ -133,4 +136,11 @@ impl Reconciler {
         }
         None
     }
+}
+
+#[test]
+fn a_blob_had_the_size_of_its_first_blocks_with_or_without_its_last() {
+    let sizes = Vec::from_iter((1..200).filter(|size| had_size(&[10, 20, 40, 3], *size)));
+    assert_eq!(sizes, [10, 13, 30, 33, 70, 73]);
+    assert!(!had_size(&[10], 10) && !had_size(&[], 0));
 }

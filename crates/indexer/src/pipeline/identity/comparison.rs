@@ -339,7 +339,11 @@ impl Comparison<'_> {
         while let Some(earlier) = self.found.entries.get(at) {
             let (entry, has_key) = (&earlier.entry, earlier.name == self.file.key);
             let is_last = match entry.is_displaced() {
-                true => was_unread && is_first_of_key && !entry.facts.overwritten,
+                true => {
+                    let was_deleted =
+                        self.subject.predecessor_of(entry).is_some_and(|it| !it.was_overwritten);
+                    was_unread && is_first_of_key && !entry.facts.overwritten && !was_deleted
+                }
                 false => !self.subject.came_after_deletion_of(entry),
             };
             is_first_of_key &= !(has_key && entry.is_displaced());

@@ -85,8 +85,12 @@ impl Subject<'_> {
     /// Whether that entry of its key had gone when it was written. The ledger also knows of deletions that came later, and
     /// of none that no listing saw.
     pub(super) fn came_after_deletion_of(&self, entry: &FileEntry) -> bool {
-        let listed = self.predecessor.filter(|it| it.version.same_content(&entry.file.version));
-        listed.map_or(entry.facts.gone, |it| !it.was_overwritten)
+        self.predecessor_of(entry).map_or(entry.facts.gone, |it| !it.was_overwritten)
+    }
+
+    /// What a listing of versions says of that entry's version, if it is the one before.
+    pub(super) fn predecessor_of(&self, entry: &FileEntry) -> Option<&Predecessor> {
+        self.predecessor.filter(|it| it.version.same_content(&entry.file.version))
     }
 
     pub(super) fn is_likely_to_grow(&self) -> bool {

@@ -236,6 +236,21 @@ async fn a_denied_version_is_owed_again_once_its_key_is_no_longer_excluded_on_mi
     }
 }
 
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SPOOR_TEST_MINIO"]
+async fn a_new_log_that_was_a_failed_file_does_not_go_on_from_the_deleted_one_on_minio() {
+    let reader = Reader::of(0..4).await;
+    for (text, denied) in [("an event\n", None), ("an event\nanother event\n", Some("/logs/app/"))] {
+        reader.denied.send_replace(denied);
+        reader.site.logs.put(&"app/b.log".into(), text.into()).await.unwrap();
+        wait(&reader.user).await;
+        reader.site.delete("b.log").await;
+        wait(&reader.user).await;
+    }
+    reader.denied.send_replace(None);
+    assert_eq!(lines_once_whole(&reader.user).await, 7);
+}
+
 /// Without its delete marker, nothing shows that the key's first text was moved.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "known issue: docs/known-issues.md describes it"]
