@@ -8,7 +8,7 @@
 
 **Fix.** Such a blob is fetched as part of its listing. If that takes over 0.4 s, it is noted with lines that no text has, so only a read of that very version ends it. A job waits for the end of that second before it asks which version is there. [The options](../append-blobs.md#a-blob-in-its-first-second).
 
-A blob that is made anew between the listing and that first fetch was never pending, and leaves no trace, like one between two listings.
+An empty one is passed over in that second, so that its key is not pending before its lines are owed. A blob that is made anew between the listing and that first fetch was never pending, and leaves no trace, like one between two listings.
 
 **Test.** `a_blob_that_is_pending_in_its_first_second_is_not_ended_by_a_longer_one`.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Only the versions from before the shorter retention's bound are taken for judged.
 
-**Test.** `a_version_that_could_not_be_listed_stays_owed_through_changes_of_its_source_on_minio`.
+**Test.** `a_version_that_could_not_be_listed_stays_owed_through_changes_of_its_source_on_minio` has this change of retention. It also passes without the fix, so the bug has not been reproduced.

@@ -59,15 +59,18 @@ fn had_size(blocks: &[u64], size: u64) -> bool {
 
 impl Reconciler {
     /// None of them was listed before `began`.
-    pub(super) async fn look_at_growing_blobs(&self, pairs: &mut [Pair], began: Instant) {
+    pub(super) async fn look_at_growing_blobs(&self, pairs: &mut Vec<Pair>, began: Instant) {
         let name = Abilities::of(&self.source.url).hourly_log_name;
         if name.is_none() || self.source.settings.overwrites == Overwrites::Replace {
             return;
         }
         let now = self.node.time_at(Place::of(&self.source)).from;
+        let is_young = |version: &FileVersion| now.minus(began.elapsed()) < version.can_be_mistaken_until();
+        // Or its key would be called pending while the first lines that it gets are not noted yet.
+        pairs.retain(|(file, entry)| entry.is_some() || file.version.size > 0 || !is_young(&file.version));
         let is_due = |(ListedFile { key, version, obstacle, .. }, entry): &Pair| {
             let is_in_doubt = match version.etag.is_of_append_blob() {
-                true => version.size > 0 && now.minus(began.elapsed()) < version.can_be_mistaken_until(),
+                true => version.size > 0 && is_young(version),
                 false => name == Some(split(key).1) && may_grow(version, now),
             };
             is_in_doubt
