@@ -25,7 +25,7 @@ impl Failure {
     /// [`bytes_at_fault`] gives the range back.
     pub fn of_bytes(range: Range<u64>, error: &ReadError) -> Self {
         let [before, after] = AT_FAULT;
-        Self::Unreadable(format!("{before}{} to {}{after}{error}", range.start, range.end - 1))
+        Self::Unreadable(format!("{before}{} to {}{after}{error}", range.start, range.end.saturating_sub(1)))
     }
 
     pub fn cause(&self) -> &str {

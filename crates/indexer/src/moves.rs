@@ -103,7 +103,9 @@ async fn lost_files(ledger: &Ledger, is_wanted: impl Fn(SourceId) -> bool) -> Re
         while state.totals.files_failed > 0
             && let Some(entry) = entries.try_next().await?
         {
-            lost.extend(entry.went_unread().then_some(entry));
+            // Its failure does not show that its lines are lost, any more than a wait does.
+            let went_while_failing = entry.facts.deleted_while_denied && entry.is_unread();
+            lost.extend((entry.went_unread() || went_while_failing).then_some(entry));
         }
     }
     Ok(lost)

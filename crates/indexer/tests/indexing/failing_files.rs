@@ -1,8 +1,9 @@
 //! Files whose reads keep failing, with no reason that lasts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use spoor_store::testing::{Broken, Faults, Verb};
+use spoor_store::testing::{Broken, Faults, HashedStore, Verb};
 
 use crate::cluster::{Cluster, eventually};
 
@@ -112,4 +113,28 @@ async fn a_denied_file_whose_reads_then_hang_does_not_keep_another_from_being_tr
     cluster.settle().await;
     break_reads(&cluster, "hung", HANGS);
     eventually(async || cluster.files_indexed().await == 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_kept_failing_is_no_gap_once_it_is_moved_and_stays_one_if_it_is_only_deleted() {
+    let mut cluster = Cluster::empty(Arc::new(HashedStore::default()));
+    cluster.add_node(|_| {}).await;
+    let source = cluster.add_source().await.id;
+    break_reads(&cluster, "incoming", Duration::ZERO);
+    cluster.put("incoming/a", "first\n").await;
+    cluster.put("incoming/b", "other\n").await;
+    let failed = || cluster.node().catalog.latest().source(source).unwrap().totals.files_failed;
+    eventually(async || failed() == 2).await;
+    cluster.put("done/a", "first\n").await;
+    // The same name and size prove nothing.
+    cluster.put("done/b", "third\n").await;
+    for key in ["logs/incoming/a", "logs/incoming/b"] {
+        object_store::ObjectStoreExt::delete(&cluster.bucket, &key.into()).await.unwrap();
+    }
+    // Only the store's own word shows that a file is gone.
+    mend(&cluster);
+    cluster.settle().await;
+    let ledger = cluster.ledger().await;
+    let files = Vec::from_iter(ledger.iter().map(|(key, it)| (&**key, it.is_ok())));
+    assert_eq!(files, [("done/a", true), ("done/b", true), ("incoming/b", false)]);
 }

@@ -154,7 +154,11 @@ async fn fetch_old(old: Arc<OldVersion>, range: Range<u64>) -> Result<Body, Read
     old.range(range).await.map(without_version)
 }
 
-async fn fetch_current(reader: Reader, file: Arc<FileRef>, range: Range<u64>) -> Result<Body, ReadError> {
+pub(crate) async fn fetch_current(
+    reader: Reader,
+    file: Arc<FileRef>,
+    range: Range<u64>,
+) -> Result<Body, ReadError> {
     let (path, etag, wanted) = (object_path(&file.key), &file.version.etag, range.end - range.start);
     if wanted == 0 {
         // An empty file has no range, yet it must be shown to be there in this version.

@@ -11,7 +11,7 @@ use crate::failure::{Failure, TROUBLES_UNTIL_FAILED};
 use crate::node::{Node, Place};
 use crate::patience::{Patience, SILENT};
 use crate::pipeline::admit::Admitted;
-use crate::pipeline::fetch::fetcher::ranges_of;
+use crate::pipeline::fetch::fetcher::{fetch_current, ranges_of};
 use crate::witness::others_are_served;
 
 const FILES_AT_ONCE: usize = 128;
@@ -104,14 +104,16 @@ async fn try_range(
     patience: &Patience,
 ) -> Result<(), Failed> {
     let (path, version) = (object_path(&file.item.file.key), &file.item.file.version);
-    let old = OldVersion::of(logs, path.clone(), version).filter(|_| file.is_skipped_version());
-    let (path, old) = (&path, &old);
-    let read = |range| async move {
+    let old = &OldVersion::of(logs, path, version).filter(|_| file.is_skipped_version());
+    let read = |range: Range<u64>| async move {
+        // As its job would ask, which is not for a byte if the file is empty.
+        let range = range.start..range.end.min(version.size);
         match old {
-            Some(old) => old.range(range).await,
-            None => logs.range(path, range, Some(&version.etag)).await,
+            Some(_) if range.is_empty() => Ok(()),
+            Some(old) => old.range(range).await.map(drop),
+            None => fetch_current(logs.clone(), file.item.file.clone(), range).await.map(drop),
         }
     };
     let was_tried = !patience.has_run_out();
-    patience.read(range.clone(), read).await.map(drop).map_err(|error| Failed { range, error, was_tried })
+    patience.read(range.clone(), read).await.map_err(|error| Failed { range, error, was_tried })
 }
