@@ -36,6 +36,8 @@ A source that was readable, and whose every file now fails for another reason, i
 | A short timeout for each range | A slow link or a bucket that throttles would fail everything |
 | **Give up once the source has answered nothing for 1 s, and one byte does not come in another** | A slow link still carries one byte, and a bucket that throttles answers some reads |
 
+That was not enough for a job that holds a thread: replies can stop midway while one byte still comes. Such a job now [counts the bytes that arrive](bugs/replies_that_stop_midway_hold_every_thread.md).
+
 Patience doubles with each try, up to 32 s, so a store that is merely slow is read in the end. A batch is only as patient as its least troubled file, so new files never wait long.
 A file that has been in trouble must give its first byte before its job takes a thread.
 

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use spoor_model::SourceId;
-use spoor_store::ReadError;
+use spoor_store::{Arrivals, ReadError};
 use tokio::time::{Instant, sleep_until, timeout};
 
-/// How the cause ends if a read was given up because not even one byte came.
+/// How the cause ends if a read was given up because nothing came, or nothing more.
 pub(crate) const SILENT: &str = "its reads get no reply";
 const NOT_TRIED: &str = "another file of its batch got no reply";
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
@@ -27,7 +27,11 @@ const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Watches some reads of one source. Once one has gone unanswered, no more are begun, or each would wait as long.
 pub(crate) struct Patience {
     limit: Duration,
+    /// A bucket that throttles keeps some reads waiting for long, but answers others meanwhile.
     answered: Mutex<Instant>,
+    /// If so, it waits only while the reads' own bytes keep coming.
+    holds_thread: bool,
+    arrivals: Arrivals,
     has_run_out: AtomicBool,
 }
 
@@ -35,7 +39,13 @@ impl Patience {
     /// For files that have been put back so often.
     pub fn after(troubles: u8) -> Self {
         let limit = FIRST_PATIENCE * (1 << troubles.min(DOUBLINGS_MAX));
-        Self { limit, answered: Instant::now().into(), has_run_out: false.into() }
+        Self {
+            limit,
+            answered: Instant::now().into(),
+            holds_thread: false,
+            arrivals: Arrivals::default(),
+            has_run_out: false.into(),
+        }
     }
 
     pub fn has_run_out(&self) -> bool {
@@ -52,15 +62,18 @@ impl Patience {
         }
         let first_byte = range.start..range.end.min(range.start + 1);
         let silence = async {
-            self.until_answers_stop().await;
+            until_still(self.limit / 2, || *self.answered.lock()).await;
             // A slow link still carries one byte.
             if timeout(self.limit / 2, Box::pin(read(first_byte))).await.is_ok() {
-                pending().await
+                match self.holds_thread {
+                    true => until_still(self.limit, || self.arrivals.last_step()).await,
+                    false => pending().await,
+                }
             }
         };
         let cause = tokio::select! {
             biased;
-            read = timeout(READ_TIMEOUT, read(range)) => match read {
+            read = timeout(READ_TIMEOUT, self.arrivals.watch(read(range))) => match read {
                 Ok(read) => return read.inspect(|_| *self.answered.lock() = Instant::now()),
                 Err(_) => "timed out",
             },
@@ -69,16 +82,15 @@ impl Patience {
         self.has_run_out.store(true, Relaxed);
         Err(ReadError::Unavailable(cause.into()))
     }
+}
 
-    /// A bucket that throttles keeps some reads waiting for long, but answers others meanwhile.
-    async fn until_answers_stop(&self) {
-        let mut since = Instant::now();
-        loop {
-            sleep_until(since + self.limit / 2).await;
-            match *self.answered.lock() {
-                answered if answered > since => since = answered,
-                _ => return,
-            }
+async fn until_still(pause: Duration, last_moved: impl Fn() -> Instant) {
+    let mut since = Instant::now();
+    loop {
+        sleep_until(since + pause).await;
+        match last_moved() {
+            moved if moved > since => since = moved,
+            _ => return,
         }
     }
 }
@@ -95,7 +107,8 @@ impl PatienceBySource {
     }
 
     pub fn with(&self, source: SourceId) -> Arc<Patience> {
-        self.sources.lock().entry(source).or_insert_with(|| Patience::after(self.troubles).into()).clone()
+        let new = || Patience { holds_thread: true, ..Patience::after(self.troubles) }.into();
+        self.sources.lock().entry(source).or_insert_with(new).clone()
     }
 }
 
@@ -127,5 +140,30 @@ mod tests {
         assert_eq!(read(3, 10, &[10]).await, (vec![], 10), "a slow store");
         assert_eq!(read(0, 0, &[50]).await, (vec![], 50), "a slow link");
         assert_eq!(read(0, 999, &Vec::from_iter(1..30)).await, (vec![], 29), "a bucket that throttles");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thread_waits_for_a_reply_only_while_it_keeps_coming() {
+        // One byte always comes at once. Of the rest, so many come each second, and it ends only if that lasts for 50 s.
+        let read = async |troubles, bytes_a_second, seconds| {
+            let serve = async |range: Range<u64>| {
+                for second in (0..50).filter(|_| range.end > 1) {
+                    if second == seconds {
+                        pending::<()>().await;
+                    }
+                    sleep(Duration::from_secs(1)).await;
+                    Arrivals::note(bytes_a_second);
+                }
+                Ok(())
+            };
+            let (patience, began) = (PatienceBySource::after(troubles).with(SourceId(1)), Instant::now());
+            let error = patience.read(0..2 << 20, serve).await.err();
+            (error.is_some_and(|it| it.to_string().ends_with(SILENT)), began.elapsed().as_secs())
+        };
+        assert_eq!(read(0, 40_000, 10).await, (true, 12), "it stops midway");
+        assert_eq!(read(0, 40_000, 0).await, (true, 3), "no large packet comes");
+        assert_eq!(read(0, 1, 50).await, (true, 3), "a trickle");
+        assert_eq!(read(0, 40_000, 50).await, (false, 50), "a slow link");
+        assert_eq!(read(3, 4_000, 50).await, (false, 50), "a slower one, at a later try");
     }
 }

@@ -71,6 +71,8 @@ impl Process {
         for _ in (0..bytes / SLOW_LINK_BYTES_PER_MS).take_while(|_| *self.has_slow_link.lock()) {
             let _turn = self.link.lock().await;
             tokio::time::sleep(Duration::from_millis(1)).await;
+            // As a socket would.
+            spoor_store::Arrivals::note(SLOW_LINK_BYTES_PER_MS as usize);
         }
     }
 

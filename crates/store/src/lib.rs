@@ -53,7 +53,7 @@ pub use probe::{ProbeError, check_conditional_writes};
 pub use provider::Provider;
 pub use reader::{Body, ReadError, Reader};
 pub use retry::{Again, Retry};
-pub use s3::{Cloud, Grant, KeyHistory, Pools, Refusal, RefusalKind, http_client};
+pub use s3::{Arrivals, Cloud, Grant, KeyHistory, Pools, Refusal, RefusalKind, http_client};
 pub use traffic::{sent_once, share_connections};
 pub use window::{Reading, Window};
 pub use writer::{put_immutable, put_urgently};

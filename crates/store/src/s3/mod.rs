@@ -45,5 +45,6 @@ pub use refusal::{Refusal, RefusalKind};
 pub(crate) use renewed::Fetched;
 pub(crate) use secret::{Secret, TokenConnector, token_from};
 pub(crate) use service::no_retries;
+pub use silence::Arrivals;
 pub(crate) use silence::Sending;
 pub use versions::KeyHistory;

@@ -27,6 +27,37 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub(super) struct Progress(Arc<Mutex<(Instant, usize)>>);
 
+tokio::task_local! {
+    static ARRIVALS: Arrivals;
+}
+
+/// Tells reads that are slow from those that have stopped, before any of them has ended.
+#[derive(Clone)]
+pub struct Arrivals(Progress);
+
+impl Default for Arrivals {
+    fn default() -> Self {
+        Self(Progress::new())
+    }
+}
+
+impl Arrivals {
+    /// Counts what it receives, and its success as a whole step.
+    pub async fn watch<T, E>(&self, read: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        ARRIVALS.scope(self.clone(), read).await.inspect(|_| self.0.restart())
+    }
+
+    /// When the reads together last completed a step.
+    pub fn last_step(&self) -> Instant {
+        self.0.0.lock().0
+    }
+
+    /// For whatever watches the read that is being polled.
+    pub fn note(bytes: usize) {
+        let _ = ARRIVALS.try_with(|it| it.0.note(bytes));
+    }
+}
+
 /// In a request's extensions, shows its sender how far it has come: its connection, and the count at which it is sent.
 #[derive(Clone, Default)]
 pub(crate) struct Sending(Arc<Mutex<Option<(Progress, usize)>>>);
@@ -112,7 +143,9 @@ impl Body for Watched {
             return progress.poll_stalled(timer.as_mut(), context).map(|error| Some(Err(error)));
         };
         if let Some(Ok(frame)) = &frame {
-            progress.note(frame.data_ref().map_or(0, Bytes::len));
+            let bytes = frame.data_ref().map_or(0, Bytes::len);
+            progress.note(bytes);
+            Arrivals::note(bytes);
         }
         Poll::Ready(frame)
     }

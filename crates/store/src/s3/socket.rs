@@ -20,7 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::{self, Handle};
 
-use super::silence::Progress;
+use super::silence::{Arrivals, Progress};
 
 pub(super) const READ_BYTES_MAX: usize = 128 << 10;
 
@@ -134,6 +134,7 @@ impl Socket {
             ready!(Pin::new(&mut self.stream).poll_read(context, &mut room))?;
             let new = room.filled().len();
             self.progress.note(new);
+            Arrivals::note(new);
             let arrived = &mut arrived[..self.partial.len() + new];
             let Some(tls) = &mut self.tls else {
                 self.received.extend_from_slice(arrived);
