@@ -220,6 +220,7 @@ The tag `baseline` is commit 329d3ed5f0bc4bbb1dbb793163c3c4eec4701696, against w
 | [soak](soak.md) | Thirty minutes beside hung, denied and rotten sources, long lines and slow receivers |
 | [matches-read-again](matches-read-again.md) | How counting takes lost matches, and those of a new reading |
 | [what-a-backups-place-keeps](what-a-backups-place-keeps.md) | Holds, the way back from an upgrade, and many changes of leader |
+| [cost-of-the-last-fixes](cost-of-the-last-fixes.md) | The calm peak beside 0.5.0, with and without sweeps |
 | [cost-of-format-7](cost-of-format-7.md) | What the fixes cost at the peak |
 | [drills](drills.md) | A check in CI for each kind of fault behind the known bugs |
 | [second-readings](second-readings.md), [of rules](second-readings-of-rules.md), [of the known issues](second-readings-of-known-issues.md) | Whether the tests that fixes changed are as strict as before |

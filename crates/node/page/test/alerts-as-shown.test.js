@@ -129,6 +129,8 @@ test("a rule that is far down the list is opened in its place", async () => {
   await press("More rules");
   await page.getByRole("link", { name: "Rule 1510" }).click();
   await page.locator(".editor b", { hasText: "r1510" }).waitFor();
+  // The list is drawn once more when the rules' noise is known.
+  await page.locator("th", { hasText: "Live alerts" }).waitFor();
   const { y } = await page.getByRole("link", { name: "Rule 1510" }).boundingBox();
   assert.ok(y > 0 && y < 800, String(y));
 });
