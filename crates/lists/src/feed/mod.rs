@@ -165,7 +165,6 @@ impl<R: BufRead + Seek> Reader<R> {
             self.doubtful_title = layout.doubtful_title(&self.options);
             self.has_objects = table.may_have_objects;
             (self.start, self.warnings) = (layout.start, layout.warnings);
-            self.warnings.extend(table.warnings());
             self.kind = Kind::Table(Box::new((Records::new(layout.delimiter), table)));
         }
         Ok(())
@@ -193,8 +192,13 @@ impl<R: BufRead + Seek> Reader<R> {
         }
     }
 
-    pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.warnings.iter().cloned().chain(self.text.warning())
+    /// Which columns are indicators matters little to a table for lookups, such as one of staff and their managers.
+    pub fn warnings(&self, is_watched: bool) -> impl Iterator<Item = String> {
+        let of_columns = match &self.kind {
+            Kind::Table(table) if is_watched => Some(table.1.warnings()),
+            _ => None,
+        };
+        self.warnings.iter().cloned().chain(of_columns.into_iter().flatten()).chain(self.text.warning())
     }
 
     pub fn is_at_end(&self) -> bool {

@@ -160,7 +160,7 @@ pub(crate) async fn apply<R: BufRead + Seek + Send + 'static>(
     let Difference { mut likeness, last_entry, mut removed, mut changes, .. } = { difference };
     changes.removed -= promote(blobs, &mut draft, leaving, &mut removed).await?;
     changes.read_as = reader.format();
-    changes.warnings.splice(..0, reader.warnings());
+    changes.warnings.splice(..0, reader.warnings(draft.list.settings.watch));
     if only_adds {
         draft.list.likeness.kinds.append(&mut likeness.kinds);
     } else {

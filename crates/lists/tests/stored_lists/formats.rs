@@ -258,6 +258,14 @@ async fn a_remark_that_ends_in_a_files_name_does_not_hide_its_url() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_table_that_is_not_watched_may_have_a_second_column_of_addresses() {
+    let staff = "email,manager\nbob@corp.example,ann@corp.example\n";
+    for (watch, warnings) in [(false, 0), (true, 1)] {
+        assert_eq!(read(&Update { watch: Some(watch), ..table() }, staff).await.1.warnings.len(), warnings);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_column_of_victims_gives_no_indicators_in_silence() {
     assert_right_or_named(
         &table(),
